@@ -13,7 +13,9 @@ from roundledger.network.certificates import RunAuthority, decode_server_host
 from roundledger.network.tls import create_server_context, get_seen_generations
 from roundledger.owner.credentials import reissue_server_identity, rotate_node_keys
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.referees import record_membership
 from roundledger.owner.signing import Owner
+from roundledger.protocol.orders import RemoveReferee
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.config import SERVER_IDENTITY_FILE
 from tests.network.support import ECHO, Echo, start_http, wait_until
@@ -87,6 +89,14 @@ def test_rotation_from_a_backup_revokes_the_certificates_that_were_issued_since(
     rotate_node_keys(owner, "referee-0")
     rotate_node_keys(restored, "referee-0")
     check_refusal(load_context(owner.directory, "referee-0"), restored.directory)
+
+
+def test_certificate_of_a_removed_referee_can_be_revoked(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1, referee_count=2)
+    stolen_context = load_context(owner.directory, "referee-0")
+    record_membership(owner.directory, [RemoveReferee(0)])
+    run_json("amend", "keys", tmp_path, "referee-0")
+    check_refusal(stolen_context, owner.directory)
 
 
 def test_rotation_keeps_the_certified_hosts_of_the_other_nodes(tmp_path):

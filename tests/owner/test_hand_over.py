@@ -30,6 +30,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
+from roundledger.storage.settings_files import read_settings
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -428,6 +429,32 @@ def test_hand_over_names_missing_document_hashes(old, new, tmp_path):
     assert "lacks their hashes" not in run_command("hand-over", old, new).stderr
     next(old.glob("owner/excluded-*.bin")).unlink()
     assert "lacks their hashes" in run_command("hand-over", old, tmp_path / "other").stderr
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_a_named_range_is_refused_without_the_parents_servers(
+    old, new, tmp_path, monkeypatch, is_offline
+):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    output = ("--output", tmp_path / "order") if is_offline else ()
+    run_json("data", "exclude", old, "--bytes", "9000-9099", *output)
+    monkeypatch.setattr(Session, "select_replica", Mock(side_effect=UnavailableError("stopped")))
+    assert "excluded data" in run_failing("init", new, *options, "--skip-exclusions")
+
+
+def test_draft_has_the_current_machines_and_node_settings(old, new):
+    edit_run_file(old, machines='["127.0.0.2"]', referee_machines='["127.0.0.3"]')
+    run_json("amend", "add-referee", old, "--machine", "127.0.0.4", "--port", 1)
+    run_json("amend", "remove-referee", old, "referee-0")
+    node = Owner(old).directory.get_node_directory("aggregator-0")
+    config = node.read_config()
+    table = replace(config.settings.aggregator, retention_rounds=77)
+    node.write_config(replace(config, settings=replace(config.settings, aggregator=table)))
+    run_json("hand-over", old, new, "--draft")
+    draft = read_settings(new / "run.toml", RunSettings)
+    assert draft.cluster.machines == ("127.0.0.1",)
+    assert draft.cluster.referee_machines == ("127.0.0.4",)
+    assert draft.nodes.aggregator.retention_rounds == 77
 
 
 def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):

@@ -91,6 +91,12 @@ def exclude_data(
     print_notes("Once a run has an exclusion, it refuses volunteers of releases before 0.3.0.")
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     named_ranges = list(map(_parse_byte_range, byte_ranges or []))
+
+    async def hash_ranges(planner: TakedownPlanner) -> list[Fingerprint]:
+        await planner.fingerprint_ranges(named_ranges, is_offline=output is not None)
+        return planner.fingerprints
+
+    fingerprints += _query_planner(directory, hash_ranges)
     save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
     issue_order(directory, action, output, as_json)
 

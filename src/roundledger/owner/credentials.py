@@ -88,7 +88,10 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
     certificates = read_peer_certificates(directory)
-    hosts = _read_certified_hosts(directory) | {node_name: _read_host(directory, node_name)}
+    hosts = _read_certified_hosts(directory)
+    # A removed referee has no URL, but its certificate is still valid for its machine.
+    if node_name in directory.read_urls().urls or node_name not in certificates:
+        hosts[node_name] = _read_host(directory, node_name)
     # A restored directory lacks the latest generation, so only the clock can exceed that.
     generation = max(read_key_generation(directory) + 1, time.time_ns() // 1_000_000)
     # It can also hold other nodes' keys that have leaked and been replaced since.

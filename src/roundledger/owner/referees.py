@@ -107,7 +107,7 @@ def create_referee(
     return AddReferee(index, own.urls[node.name], own.peers[node.name], certificate)
 
 
-def _apply_membership(urls: dict[str, str], actions: Iterable[Action]) -> dict[str, str]:
+def apply_membership(urls: dict[str, str], actions: Iterable[Action]) -> dict[str, str]:
     """A URL that `urls` already has takes precedence, because a referee can move."""
     urls = dict(urls)
     for action in actions:
@@ -142,7 +142,7 @@ async def plan_removal(session: Session, owner: Owner, node_name: str) -> Remove
             if isinstance(action, RemoveReferee):
                 return action
             owner.delete_unconfirmed_order(action)  # A later `add-referee` needs a new index.
-    names = NodeRole.REFEREE.select_names(_apply_membership(urls, actions))
+    names = NodeRole.REFEREE.select_names(apply_membership(urls, actions))
     if names == [node_name]:
         raise ConfigurationError(f"{node_name} is the only referee; add another one first")
     return _build_removal(node_name, names)
@@ -151,7 +151,7 @@ async def plan_removal(session: Session, owner: Owner, node_name: str) -> Remove
 def record_membership(directory: RunDirectory, actions: Iterable[Action]) -> None:
     """Apply confirmed `actions` to urls.toml, from which `up` takes the nodes to start."""
     cluster = read_settings(directory.urls_path, ClusterUrls)
-    if (urls := _apply_membership(cluster.urls, actions)) != cluster.urls:
+    if (urls := apply_membership(cluster.urls, actions)) != cluster.urls:
         replace(cluster, urls=urls).write(directory.urls_path)
 
 

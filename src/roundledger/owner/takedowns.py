@@ -16,6 +16,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import collect_chunks
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import (
+    MIN_CHUNK_BYTES,
     Fingerprint,
     build_edge_fingerprint,
     build_fingerprint,
@@ -37,12 +38,12 @@ from roundledger.protocol.api.stripes import (
     UpdatesRead,
 )
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
@@ -57,7 +58,7 @@ from roundledger.protocol.takedowns import (
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import read_file
-from roundledger.training.dataset import Dataset, PartialDataset, hash_chunk
+from roundledger.training.dataset import Dataset, PartialDataset, hash_chunk, verify_text
 from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
 
@@ -103,6 +104,36 @@ class TakedownPlanner:
         return merge_ranges(
             ChunkRange(item.start // size, -(-item.stop // size)) for item in (*byte_ranges, *found)
         )
+
+    async def fingerprint_ranges(self, byte_ranges: Sequence[range], is_offline: bool) -> None:
+        """A successor can be created after the servers have gone. No failure stops the order."""
+        ranges = [item[:MAX_DOCUMENT_BYTES] for item in byte_ranges if len(item) >= MIN_CHUNK_BYTES]
+        if not ranges:
+            return
+        local, served = self._open_local_dataset(), PartialDataset(self._spec)
+        for item in ranges:
+            try:
+                try:
+                    data = local.read_range(item)
+                except RoundledgerError:
+                    if not is_offline:
+                        await self._downloader.fill_dataset(served, [item])
+                    data = served.read_range(item)
+                self.fingerprints.append(build_fingerprint(data, is_named=True))
+            except RoundledgerError as error:
+                is_offline |= isinstance(error, UnavailableError)
+                self.report_note(
+                    f"Not hashed: bytes {item.start}-{item.stop - 1}, so only this run's servers "
+                    f"can check a successor for them: {error}"
+                )
+
+    def _open_local_dataset(self) -> Dataset:
+        if shards := self._manifest.recipe.shards:
+            return ShardedDataset(self._directory.shards_path, self._spec, shards)
+        with suppress(RoundledgerError):
+            node = self._directory.get_node_directory(self._manifest.list_group_names(0)[0])
+            return verify_text(self._spec, read_file(node.dataset_path, self._spec.byte_count))
+        return PartialDataset(self._spec)
 
     async def _find_documents(self, paths: Sequence[Path], text_field: str) -> list[range]:
         recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
