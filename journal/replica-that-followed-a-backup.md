@@ -1,4 +1,4 @@
-# A replica that followed a backup blocks the genuine ledger
+# A replica that followed a backup blocked the genuine ledger
 
 Found by an independent test of consensus, by a model that had not written the code.
 
@@ -19,15 +19,34 @@ The problem now says whether the aggregators contradict the reporting replica's 
 A single emptied replica also advised deleting `origin.*` whenever there was no leader, which hid the real cause. It does so only
 while lost logs are what prevents a quorum, or it has heard from no replica with a log.
 
-## Open
+## Returning unaided
 
-The run still waits until the operator moves that directory aside. Neither of these was built:
+The run still waited until the operator moved that directory aside. The replica now discards its entries after the fork, and
+restarts itself, if all of these hold:
 
-- The replica could discard its own log once the aggregators contradict it. But a lagging log is contradicted too, and if the others'
-  latest directories are gone, it is the best copy left.
-- A cold start could commit nothing before the aggregators have accepted the leader's log. That changes the election's rules, and no
-  replica would serve a read without aggregators.
+| Condition | Reason |
+|---|---|
+| A majority of an aggregator group presents anchors that its log lacks, and a majority of the replicas has them | The other history is the one that the run continues |
+| It or one of those replicas reports a conflict, and the logs differ before the anchors | A log that merely lags stays as it is |
+| Every entry after the fork is empty, or one that a leader logs unasked, such as a tick | No request was confirmed, and nothing accepted, committed or finalized |
+
+The last one carries the safety. Without it, restoring every other node from a backup would erase the only copy of the later
+history. With it, what remains is a prefix of the others' log with an unchanged term and vote, which is an old disk.
+
+The files change only after the node's threads have ended, or a late write could bring the fork's snapshot back. The log is
+truncated last, so after a crash the replica finds the fork again.
+
+On real processes, the run served again 5.6 s after the two directories were back (one run).
+
+Rejected:
+
+- Discarding the whole log once the aggregators contradict it. A lagging log is contradicted too, and may be the best copy left.
+- Committing nothing at a cold start before the aggregators have accepted the leader's log. That changes the election's rules,
+  and no replica would serve a read without aggregators.
+
+**Limit.** If the fork holds any other entry, the operator must still choose. That is intended for a confirmed request. It also
+applies to an uncommitted one that the backup contained and the run had discarded, because the log does not tell the two apart.
 
 ## Tests
 
-The last three in `tests/replica/test_failed_mounts.py`. One is expected to fail.
+Those that use `fork_lagging_replica` in `tests/replica/test_failed_mounts.py`, and the last one there.

@@ -1,6 +1,7 @@
 """Replicas on empty or restored data directories, whose node directories have survived."""
 
 import asyncio
+from itertools import count
 
 import pytest
 
@@ -13,6 +14,7 @@ from roundledger.protocol.orders import Revoke
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
+from roundledger.storage.disk import StorageError
 from tests.replica.cluster import ReplicaCluster, ScriptedAggregator, simulate
 from tests.simulation.loop import wait_until
 
@@ -355,20 +357,29 @@ async def test_unwritable_node_directory_is_reported_and_tried_again(cluster):
     assert disk.list_files() and not list_problem_codes(cluster, "replica-0")
 
 
-async def fork_lagging_replica(cluster):
-    """Two replicas run on a backup beside the third, and then get their latest disks back."""
+async def fork_lagging_replica(cluster, has_order=False, returning_count=None):
+    """The others run on a backup beside one replica, and then get their latest disks back."""
     backups = copy_images(cluster)
     lagging_name = cluster.list_follower_names()[0]
     cluster.kill_process(lagging_name)
     del backups[lagging_name]
     await cluster.finalize_rounds(2)
     await asyncio.sleep(5)
-    images = {name: copy_images(cluster)[name] for name in backups}
+    images = {name: copy_images(cluster)[name] for name in list(backups)[:returning_count]}
     restart_replicas(cluster, backups)
     cluster.start_node(lagging_name)
     await asyncio.sleep(5)
-    restart_replicas(cluster, images | {lagging_name: copy_images(cluster)[lagging_name]})
-    await asyncio.sleep(15)
+    if has_order:
+        leader_name = cluster.get_leader_name()
+        order = cluster.build_order_request(1, Revoke((9,))).order
+        log, payload = (
+            cluster.nodes[leader_name].log,
+            encode(Entry(cluster.state.time_ms, ApplyOrder(order))),
+        )
+        cluster.processes[leader_name].call(log.propose, [payload], log.term)
+        await wait_until(lambda: cluster.nodes[lagging_name].state.orders)
+        await asyncio.sleep(0.1)
+    restart_replicas(cluster, copy_images(cluster) | images)
     return lagging_name
 
 
@@ -377,7 +388,9 @@ def test_conflict_says_whether_the_aggregators_contradict_the_replicas_own_log(s
     cluster = ReplicaCluster(seed)
 
     async def run_scenario():
-        lagging_name = await fork_lagging_replica(cluster)
+        lagging_name = await fork_lagging_replica(cluster, has_order=True)
+        await asyncio.sleep(15)
+        assert not cluster.restarted_names
         names = [name for name in cluster.replica_names if list_problem_codes(cluster, name)]
         assert names
         for name in names:
@@ -394,15 +407,53 @@ def test_conflict_says_whether_the_aggregators_contradict_the_replicas_own_log(s
     cluster.run_scenario(run_scenario)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a replica that has rejoined a restored ledger stays in conflict with the genuine one",
-)
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("has_snapshots", [False, True])
+def test_run_continues_unaided_after_a_lagging_replica_followed_a_backup(
+    seed, replica_count, has_snapshots
+):
+    cluster = ReplicaCluster(seed, replica_count)
+    if has_snapshots:
+        cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=2)
+
+    async def run_scenario():
+        lagging_name = await fork_lagging_replica(cluster)
+        await asyncio.sleep(15)
+        assert all(map(cluster.is_ready, cluster.replica_names))
+        assert set(cluster.restarted_names) <= {lagging_name}
+        assert {node.state.final_round for node in cluster.nodes.values()} == {2}
+        await cluster.finalize_rounds(1)
+
+    cluster.run_scenario(run_scenario)
+
+
 @simulate()
-async def test_run_continues_unaided_after_a_lagging_replica_followed_a_backup(cluster):
-    await fork_lagging_replica(cluster)
-    assert any(map(cluster.is_ready, cluster.replica_names))
+async def test_replica_keeps_a_fork_while_only_a_minority_has_the_aggregators_ledger(cluster):
+    await fork_lagging_replica(cluster, returning_count=1)
+    await asyncio.sleep(15)
+    assert not cluster.restarted_names
+    assert not any(map(cluster.is_ready, cluster.replica_names))
+
+
+@pytest.mark.parametrize("write_index", range(8))
+def test_interrupted_return_from_a_fork_is_repeated(write_index):
+    cluster, write_indexes = ReplicaCluster(), count()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=2)
+
+    async def run_scenario():
+        def fail_one_repair_write(*_):
+            if lagging_name not in cluster.nodes and next(write_indexes) == write_index:
+                raise StorageError("Input/output error")
+
+        lagging_name = await fork_lagging_replica(cluster)
+        cluster.disks[lagging_name].before_write = fail_one_repair_write
+        await asyncio.sleep(20)
+        assert next(write_indexes) > write_index
+        assert all(map(cluster.is_ready, cluster.replica_names))
+        assert {node.state.final_round for node in cluster.nodes.values()} == {2}
+
+    cluster.run_scenario(run_scenario)
 
 
 @simulate()

@@ -64,6 +64,12 @@ class Outline(Record, frozen=True):
                 changes += ((entry.log_index, entry.change),)
         return Outline(term_starts, changes)
 
+    def find_shared_index(self, other: "Outline", last_index: int) -> int:
+        """Return the index up to which both are equal, at most `last_index`."""
+        indexes = [index for _, index in {*self.term_starts} ^ {*other.term_starts}]
+        indexes += [index for index, _ in {*self.changes} ^ {*other.changes}]
+        return min([last_index + 1, *indexes]) - 1
+
     def get_prefix(self, last_index: int) -> "Outline":
         return Outline(
             tuple(start for start in self.term_starts if start.log_index <= last_index),

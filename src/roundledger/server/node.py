@@ -1,18 +1,27 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass, field
 from random import Random
-from typing import Protocol
+from typing import Any, Protocol
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
 from roundledger.server.constants import Constants
 from roundledger.server.health.observations import NodeObservations
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk
+
+
+class RestartRequestedError(RoundledgerError):
+    """The node starts again after `repair_disk`, which runs once all its threads have ended."""
+
+    def __init__(self, cause: str, repair_disk: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        super().__init__(cause)
+        self.repair_disk = repair_disk
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ import re
 import signal
 import socket
 import sys
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -38,7 +38,7 @@ from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
 from roundledger.server.membership import Membership, omit_referees
-from roundledger.server.node import Node, NodeContext
+from roundledger.server.node import Node, NodeContext, RestartRequestedError
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
 from roundledger.server.watchdog import watch_event_loop
@@ -84,6 +84,10 @@ def run_node(
             )
         except Exception as error:
             _raise_setup_error(error)
+            for member in _iterate_errors(error):
+                if isinstance(member, RestartRequestedError):
+                    uvloop.run(member.repair_disk())
+                    _restart_stalled_node(str(member))
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")
                 _replace_process()
@@ -105,11 +109,17 @@ def _restart_stalled_node(cause: str) -> None:
 
 def _raise_setup_error(error: Exception) -> None:
     """Raise any error of the node's files, also if task groups have wrapped it in `error`."""
-    if isinstance(error, ConfigurationError | FormatVersionError):
-        raise error
+    for member in _iterate_errors(error):
+        if isinstance(member, ConfigurationError | FormatVersionError):
+            raise member
+
+
+def _iterate_errors(error: Exception) -> Iterator[Exception]:
     if isinstance(error, ExceptionGroup):
         for member in error.exceptions:
-            _raise_setup_error(member)
+            yield from _iterate_errors(member)
+    else:
+        yield error
 
 
 def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> None:

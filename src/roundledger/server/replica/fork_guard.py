@@ -129,6 +129,10 @@ class ForkGuard:
             return f"{conflict}. This replica's own log has every entry that the aggregators name"
         return conflict
 
+    def list_contradicting_anchors(self) -> list[StateCheck]:
+        """Return the anchors that the log lacks, if a majority of a group presents such ones."""
+        return [self._anchors[name][0] for name in self._list_contradicting_names()]
+
     def guard_binding(self, binding: Binding[Any, Any]) -> Binding[Any, Any]:
         async def handle_request(request: object) -> object:
             self._require_no_fork()

@@ -29,6 +29,7 @@ from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.bootstrap import copy_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.fork_recovery import recover_from_forks
 from roundledger.server.replica.key_checks import watch_keys
 from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
@@ -145,6 +146,7 @@ class Replica:
                 request_state_checks(self.log, self.applier, self._checker, interval_entries)
             )
             tasks.create_task(watch_keys(self._cluster, self.state, self._keys, self._beacons))
+            tasks.create_task(recover_from_forks(self._cluster))
             for run_part in (
                 self._cluster.run,
                 self._cluster.forks.report_problems,

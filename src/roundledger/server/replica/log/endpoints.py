@@ -49,6 +49,22 @@ class OutlineReply(CheckedMessage, frozen=True):
     last_entry: Entry
 
 
+class LogDescription(CheckedMessage, frozen=True):
+    """A whole log, with its uncommitted entries."""
+
+    outline: Outline
+    last_index: Unsigned
+    # The replicas whose messages it ignores, because they have another history.
+    conflicting_indexes: tuple[Unsigned, ...]
+
+    def contains(self, log_index: int, rejoin_nonce: int) -> bool:
+        is_logged = log_index <= self.last_index
+        return is_logged and self.outline.find_rejoin_nonce(log_index) == rejoin_nonce
+
+    def has_same_entries(self, other: "LogDescription") -> bool:
+        return (self.last_index, self.outline) == (other.last_index, other.outline)
+
+
 class LatencyReply(CheckedMessage, frozen=True):
     quorum_latency_ms: Unsigned
 
@@ -75,6 +91,9 @@ COPY_ENTRIES = define_replica_endpoint(
 )
 GET_OUTLINE = define_replica_endpoint(
     "log.get_outline", OutlineRequest, OutlineReply, "Describe a committed prefix of the log."
+)
+DESCRIBE_LOG = define_replica_endpoint(
+    "log.describe_log", Empty, LogDescription, "Describe the log, also without a leader."
 )
 PING = define_replica_endpoint("log.ping", Empty, Empty, "Answer at once.")
 MEASURE_LATENCY = define_replica_endpoint(

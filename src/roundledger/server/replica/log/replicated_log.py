@@ -121,6 +121,7 @@ class ReplicatedLog:
         service.bind(endpoints.GET_READ_INDEX, self._handle_read_index)
         service.bind(endpoints.COPY_ENTRIES, self._handle_copy_request)
         service.bind(endpoints.GET_OUTLINE, self._handle_outline_request)
+        service.bind(endpoints.DESCRIBE_LOG, self._handle_description_request)
 
     @property
     def term(self) -> int:
@@ -175,6 +176,10 @@ class ReplicatedLog:
     def describe_conflict(self) -> str | None:
         indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
         return explain_conflict(indexes) if indexes else None
+
+    def build_description(self) -> endpoints.LogDescription:
+        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
+        return endpoints.LogDescription(self._core.log.outline, self.last_index, tuple(indexes))
 
     def describe_commit_delay(self) -> str:
         return explain_commit_delay(self._core.get_health(get_monotonic_ms()), self.commit_index)
@@ -296,9 +301,20 @@ class ReplicatedLog:
         """Return committed payloads from `first_index`, until they reach `max_bytes`."""
         if not 1 <= first_index <= self.commit_index:
             return []
+        return await self._read_payloads(first_index, self.commit_index, max_bytes)
+
+    async def read_logged_entries(self, first_index: int, max_bytes: int) -> list[bytes]:
+        """Like `read_entries`, but return one or more payloads that need not be committed."""
+        if first_index > self.last_index:
+            raise UnavailableError(f"last_index={self.last_index} is behind {first_index}")
+        return await self._read_payloads(first_index, self.last_index, max_bytes)
+
+    async def _read_payloads(
+        self, first_index: int, last_index: int, max_bytes: int
+    ) -> list[bytes]:
         reader = self._get_reader()
         with self._stop_at_corruption():
-            entries = await reader.read_entries(first_index, self.commit_index, max(max_bytes, 1))
+            entries = await reader.read_entries(first_index, last_index, max(max_bytes, 1))
         return [entry.payload for entry in entries]
 
     async def wait_for_read_barrier(self, timeout_ms: int) -> int:
@@ -589,6 +605,9 @@ class ReplicatedLog:
     async def _handle_copy_request(self, request: endpoints.CopyRequest) -> endpoints.CopyReply:
         with self._stop_at_corruption():
             return await self._get_reader().handle_copy_request(request)
+
+    async def _handle_description_request(self, _: Empty) -> endpoints.LogDescription:
+        return self.build_description()
 
     async def _handle_outline_request(
         self, request: endpoints.OutlineRequest
