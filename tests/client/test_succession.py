@@ -13,6 +13,7 @@ from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import (
     create_key,
     find_latest_invitation,
+    format_directory_name,
     get_key_path,
     read_key,
 )
@@ -251,6 +252,28 @@ def test_restored_run_can_be_handed_over_again(servers):
 def test_start_finds_a_successor_that_has_taken_over_the_old_urls(servers):
     servers.runs = {URL_A: FIRST}
     assert servers.join_run() == FIRST.run_id
+
+
+def test_command_starts_again_if_the_plugin_was_replaced_since_its_import(servers, monkeypatch):
+    monkeypatch.setattr(volunteer, "has_release_changed", Mock(return_value=True))
+    monkeypatch.setattr("sys.stdout", None)  # As after `>&-`.
+    monkeypatch.setattr("os.execve", Mock(side_effect=InterruptedError))
+    with pytest.raises(InterruptedError):
+        servers.join_run(may_restart_process=True)
+
+
+@pytest.mark.parametrize("failure_count", [0, 3])
+def test_hand_over_frees_a_full_state_directory_or_waits(servers, monkeypatch, failure_count):
+    (weights_directory := servers.directory / format_directory_name(OLD_RUN.run_id)).mkdir()
+
+    def write_unless_full(*arguments, **options):
+        if weights_directory.exists() or len(servers.failures) < failure_count:
+            raise ConfigurationError("No space left on device")
+        write_record_file(*arguments, **options)
+
+    monkeypatch.setattr("roundledger.client.state_directory.write_record_file", write_unless_full)
+    assert servers.follow_successor()
+    assert (servers.find_latest_run(), len(servers.failures)) == (FIRST.run_id, failure_count)
 
 
 def test_start_follows_without_the_old_run_s_release(servers):

@@ -7,10 +7,11 @@ import sys
 import time
 from contextlib import ExitStack, suppress
 from functools import partial
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
+from roundledger.client.context import RunResources
 from roundledger.client.invitation import format_invitation
 from roundledger.client.worker import LENGTH_BYTES, Setup, VerifyProgram, WorkerRequest
 from roundledger.harness.cluster import LocalCluster
@@ -23,7 +24,7 @@ from roundledger.owner.settings import (
     TrainingSettings,
 )
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
 from roundledger.storage.installed_programs import (
     compute_installed_digest,
@@ -238,6 +239,25 @@ def test_release_is_its_version_and_sources_with_any_line_ends(tmp_path, install
     assert compute_release_digest("toy") == digest
     (tmp_path / "site" / "toy-1.dist-info" / "METADATA").write_text("Version: 2\n")
     assert compute_release_digest("toy") != digest
+
+
+@pytest.mark.parametrize("is_during_import", [False, True])
+def test_process_that_imported_an_earlier_release_signs_nothing(
+    tmp_path, install_plugin, is_during_import
+):
+    install_plugin("101 if round_number == 3 else 100")
+    recipe, source_path = build_recipe("toy", text=TEST_TEXT), tmp_path / "site" / "toy.py"
+    program_digest, source = compute_installed_digest(load_program(recipe)), source_path.read_text()
+    install_plugin("100")
+    if is_during_import:
+        installation = f"import pathlib; pathlib.Path(__file__).write_text({source!r})"
+        source_path.write_text(source_path.read_text() + installation)
+    program = RunResources(Mock(manifest=Mock(recipe=recipe, format_version=2)), ()).program
+    source_path.write_text(source)
+    with pytest.raises(VerificationError, match="start it again"):
+        verify_installed_program(program, program_digest)
+    del sys.modules["toy"]
+    verify_installed_program(load_program(recipe), program_digest)
 
 
 def test_manifest_that_pins_no_release_still_verifies(install_plugin):

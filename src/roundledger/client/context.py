@@ -28,6 +28,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed, SigningKey, StatementT
+from roundledger.storage.installed_programs import import_release
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.training.execution import CorruptInputError, ExecutionFailedError
@@ -81,6 +82,7 @@ class RunResources:
         self.round_ms = run.manifest.policy.round_ms
         self.move_timeout_ms = run.manifest.policy.move_timeout_ms
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
+        import_release(recipe.program.name)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
         self.exclusions = KnownExclusions(run.manifest.format_version)

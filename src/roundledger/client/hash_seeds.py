@@ -7,6 +7,8 @@ volunteer. See journal/referee-confirmation.md.
 import os
 import subprocess
 import sys
+from collections.abc import Mapping
+from contextlib import suppress
 from typing import NoReturn
 
 from roundledger.protocol.errors import ConfigurationError
@@ -41,9 +43,14 @@ def restart_with_hash_seed(participant_index: int, *, may_restart: bool) -> NoRe
             f"the run's program is a plug-in, whose results may depend on the hash seed: start "
             f"Python with {HASH_SEED_VARIABLE}={hash_seed} and without -E, -I or -R"
         )
-    sys.stdout.flush()
+    restart_command(os.environ | {HASH_SEED_VARIABLE: hash_seed, _RESTART_VARIABLE: hash_seed})
+
+
+def restart_command(environment: Mapping[str, str] = os.environ) -> NoReturn:
+    if sys.stdout:
+        with suppress(OSError):
+            sys.stdout.flush()
     arguments = [sys.executable, *sys.orig_argv[1:]]
-    environment = os.environ | {HASH_SEED_VARIABLE: hash_seed, _RESTART_VARIABLE: hash_seed}
     if sys.platform == "win32":
         # There, `execve` detaches the new process from the console's command.
         sys.exit(subprocess.call(arguments, env=environment))

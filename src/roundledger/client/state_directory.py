@@ -120,13 +120,14 @@ def save_successor(state_directory: Path, invitation: Invitation, successor: Inv
     replaced = _find_successor(state_directory, invitation)
     seed = _read_seed(get_key_path(state_directory, replaced or invitation))
     record = _SuccessorKey(seed, invitation.run_id, successor)
+    # First, because the disk may be full.
+    for item in filter(None, (invitation, replaced)):
+        shutil.rmtree(state_directory / format_directory_name(item.run_id), ignore_errors=True)
     successor_path = get_key_path(state_directory, successor)
     write_record_file(successor_path, _SUCCESSOR_KEY_FILE_KIND, record, is_secret=True)
     write_record_file(link_path, _SUCCESSOR_FILE_KIND, successor, is_secret=True)
     if replaced and replaced.run_id != successor.run_id:
         get_key_path(state_directory, replaced).unlink()  # The new file has the same key.
-    for item in filter(None, (invitation, replaced)):
-        shutil.rmtree(state_directory / format_directory_name(item.run_id), ignore_errors=True)
 
 
 def list_invitations(state_directory: Path, invitation: Invitation) -> list[Invitation]:

@@ -29,6 +29,7 @@ from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.protocol.signatures import SigningKey, verify_signature
 from roundledger.protocol.versions import FormatVersionError
+from roundledger.storage.disk import StorageError
 
 # After this long without an answer at a hand-over's URLs, the old run is asked for them again.
 ATTEMPT_TIMEOUT_MS = 10_000
@@ -85,8 +86,14 @@ async def follow_successor(
             if (latest := await _read_handover(invitation, state_directory)) is None:
                 return True
             handover = latest
-    await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
-    return True
+    while True:
+        try:
+            await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
+            return True
+        except (ConfigurationError, StorageError) as error:
+            if on_retry:
+                on_retry(error)
+        await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
 
 @asynccontextmanager

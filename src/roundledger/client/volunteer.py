@@ -13,7 +13,11 @@ from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
-from roundledger.client.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
+from roundledger.client.hash_seeds import (
+    has_pinned_hash_seed,
+    restart_command,
+    restart_with_hash_seed,
+)
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.key_generations import synchronize_generations
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
@@ -49,7 +53,11 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
-from roundledger.storage.installed_programs import verify_installed_program
+from roundledger.storage.installed_programs import (
+    has_release_changed,
+    import_release,
+    verify_installed_program,
+)
 from roundledger.training.registry import is_built_in, load_program
 
 
@@ -99,7 +107,8 @@ async def join_run(
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
     A plug-in needs a `PYTHONHASHSEED` of 1 to 8. Without one, this raises `ConfigurationError` or,
-    with `may_restart_process`, starts the process's command again.
+    with `may_restart_process`, starts the process's command again. It then also does so if the
+    plug-in's files have changed since an earlier call.
 
     It joins the last successor that the volunteer has followed, unless `run_id` names another of
     its runs. If the owner replaces that successor, the block ends with `SuccessorReplacedError`.
@@ -114,11 +123,15 @@ async def join_run(
         while True:
             location = await _locate_run(invitation, state_directory, run_id, on_event)
             run, node_urls, saved_key = location.run, location.node_urls, location.saved_key
-            is_plugin = not is_built_in(run.manifest.recipe.program.name)
+            program_name = run.manifest.recipe.program.name
+            is_plugin = not is_built_in(program_name)
             if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
                 lock.close()
                 participant_index = invitation.invite.body.participant_index
                 restart_with_hash_seed(participant_index, may_restart=may_restart_process)
+            if may_restart_process and await asyncio.to_thread(has_release_changed, program_name):
+                lock.close()
+                restart_command()
             try:
                 resources = await _prepare_resources(run, node_urls, limits, device)
                 break
@@ -235,6 +248,7 @@ async def _prepare_resources(
 ) -> RunResources:
     recipe = run.manifest.recipe
     try:
+        import_release(recipe.program.name)
         load_program(recipe)
     except ConfigurationError as error:
         raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error

@@ -19,7 +19,7 @@ from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
-from roundledger.storage.installed_programs import verify_installed_program
+from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import DatasetChunk, PartialDataset
 from roundledger.training.exclusions import apply_exclusions
@@ -115,6 +115,7 @@ def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, .
 
 def _serve_requests(replies: BinaryIO) -> None:
     setup = decode(_read_frame(), Setup)
+    import_release(setup.manifest.recipe.program.name)
     program = load_program(setup.manifest.recipe, setup.device)
     while True:
         try:

@@ -5,8 +5,11 @@ therefore identifies its release, and only the first half its behaviour.
 """
 
 import sys
+from collections.abc import Iterable
 from importlib.metadata import entry_points
+from importlib.util import find_spec
 from pathlib import Path
+from types import ModuleType
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.errors import VerificationError
@@ -15,6 +18,44 @@ from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class,
 from roundledger.training.self_test import compute_program_digest, verify_program
 
 _BEHAVIOR_BYTES = DIGEST_BYTES // 2
+# By top package and program name: the release that this process executes, whatever is on disk now.
+# None if the files changed during the import.
+_imported_releases: dict[tuple[ModuleType | None, str], Digest | None] = {}
+
+
+def import_release(program_name: str) -> None:
+    """Import a plug-in and record its release. Call this before anything else imports it."""
+    if not (package_name := _find_package_name(program_name)):
+        return
+    if (sys.modules.get(package_name), program_name) not in _imported_releases:
+        sources = _read_importable_sources(package_name)
+        digest = compute_release_digest(program_name)
+        is_stable = sources.items() <= _read_importable_sources(package_name).items()
+        _imported_releases[sys.modules[package_name], program_name] = digest if is_stable else None
+
+
+def has_release_changed(program_name: str) -> bool:
+    """Return whether the installed plug-in differs from the one that `import_release` recorded."""
+    key = sys.modules.get(_find_package_name(program_name)), program_name
+    return key in _imported_releases and _imported_releases[key] != compute_release_digest(
+        program_name
+    )
+
+
+def _find_package_name(program_name: str) -> str:
+    """Return the top package of an installed plug-in, or else an empty string."""
+    if is_built_in(program_name):
+        return ""
+    installed = entry_points(group=ENTRY_POINT_GROUP, name=program_name)
+    return next((item.module.partition(".")[0] for item in installed), "")
+
+
+def _read_importable_sources(package_name: str) -> dict[Path, bytes]:
+    """Read the package's files without importing it."""
+    if not (spec := find_spec(package_name)):
+        return {}
+    paths = _list_sources(package_name, spec.submodule_search_locations or (), spec.origin)
+    return {path: path.read_bytes() for path in paths.values()}
 
 
 def compute_installed_digest(program: Program) -> Digest:
@@ -43,6 +84,11 @@ def verify_installed_program(program: Program, program_digest: Digest | None) ->
             f"the installed release of program {name!r} has another version or other source "
             "files than the run's; install the release that `init` used"
         )
+    if has_release_changed(name):
+        raise VerificationError(
+            f"this process imported program {name!r} before its present release was installed; "
+            "start it again"
+        )
 
 
 def compute_release_digest(program_name: str) -> Digest:
@@ -62,11 +108,18 @@ def compute_release_digest(program_name: str) -> Digest:
 def _read_sources(package_name: str) -> dict[str, bytes]:
     """Return the files by their names in the package, with the line ends of any checkout alike."""
     module = sys.modules[package_name]
+    paths = _list_sources(package_name, getattr(module, "__path__", ()), module.__file__)
+    return {name: path.read_bytes().replace(b"\r\n", b"\n") for name, path in paths.items()}
+
+
+def _list_sources(
+    package_name: str, directories: Iterable[str], module_file: str | None
+) -> dict[str, Path]:
     paths = {
         f"{package_name}/{path.relative_to(directory).as_posix()}": path
-        for directory in map(Path, getattr(module, "__path__", ()))
+        for directory in map(Path, directories)
         for path in directory.rglob("[!.]*.py")
     }
-    if not paths and (module.__file__ or "").endswith(".py"):
-        paths[package_name] = Path(str(module.__file__))
-    return {name: path.read_bytes().replace(b"\r\n", b"\n") for name, path in paths.items()}
+    if not paths and (module_file or "").endswith(".py"):
+        paths[package_name] = Path(str(module_file))
+    return paths

@@ -1,0 +1,19 @@
+# A volunteer that installed the successor's release was convicted
+
+**Found** by an independent test of clients, by a model that had not written the code. A volunteer installed the successor's
+plug-in while `join` ran. It followed the hand-over and was convicted. Two such volunteers passed each other's wrong updates, which
+became final. It took a release whose change the self-test's inputs miss.
+
+**Cause.** The release check hashed the files on disk, but the process executed the module that it had imported before.
+
+**Fix.** Volunteers, referees and workers record a plug-in's release when they import it, and sign only if both that and the files
+are the run's. Files that change during the import count as another release. `join` and `audit` restart themselves, as they do
+for the hash seed. A script gets an error that says to start it again.
+
+That restart also raised `AttributeError` without a standard output (`join >&-`), which the same test found.
+
+**Not covered.** A script that imports the plug-in itself and calls `join_run` after an installation, and a module that the
+plug-in first imports in the middle of a run.
+
+**Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
+`test_command_starts_again_if_the_plugin_was_replaced_since_its_import` in `tests/client/test_succession.py`.
