@@ -93,6 +93,13 @@ def test_parent_with_another_checkpoint_is_a_fork(finished_run, build_child):
         )
 
 
+def test_parent_without_the_continued_round_is_a_fork(finished_run, build_child):
+    manifest = build_child(1, derive_key("owner")).manifest
+    manifest = replace(manifest, parent=replace(manifest.parent, round_number=99))
+    with pytest.raises(ForkError, match="round 99"):
+        query_ancestry(finished_run, SimpleNamespace(manifest=manifest), ["parent.invalid"])
+
+
 def test_fetch_refuses_an_advisory_or_withdrawal_of_the_parent(finished_run, build_child, tmp_path):
     child = build_child(FAKE_ROUND, derive_key("owner"), parent_urls=("parent.invalid",))
     for selection, expected in [

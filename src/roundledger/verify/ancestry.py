@@ -10,13 +10,14 @@ from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ForkError, RoundledgerError, VerificationError
 from roundledger.protocol.manifest import Manifest, ParentLink
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.certificates import (
     VerifiedCertificate,
     check_current_certificate,
     verify_certificate,
 )
-from roundledger.verify.downloads import fetch_current_certificate
+from roundledger.verify.downloads import fetch_current_certificate, fetch_ledger_notice
 
 # Short, because the servers of an ancestor are often shut down for good.
 ANCESTOR_RETRY_TIMEOUT_MS = 2_000
@@ -101,9 +102,9 @@ async def fetch_ancestry(
     unchecked, held_certificates = None, iter(stored.certificates if stored else ())
     fork = None
     while link := manifest.parent:
-        parent, held = await _fetch_parent(manifest, link, sources), next(held_certificates, None)
+        held = next(held_certificates, None)
         try:
-            if parent:
+            if parent := await _fetch_parent(manifest, link, sources):
                 _check_parent_checkpoint(link, parent)
             if parent and held:
                 check_current_certificate(held.finalization, parent.finalization)
@@ -132,11 +133,19 @@ async def _fetch_parent(
     manifest: Manifest, link: ParentLink, sources: AncestorSources
 ) -> VerifiedCertificate | None:
     for urls, owner_key in _iterate_candidates(manifest, sources):
+        notice = None
         with suppress(RoundledgerError):
             async with connect_run(
                 urls, owner_key, system_roots=True, retry_timeout_ms=ANCESTOR_RETRY_TIMEOUT_MS
             ) as connection:
                 session, run = connection.session, connection.run
                 if run.run_id == link.run_id:
-                    return await fetch_current_certificate(session, run, link.round_number)
+                    with suppress(UnavailableError):
+                        return await fetch_current_certificate(session, run, link.round_number)
+                    notice = await fetch_ledger_notice(session, run)
+        if notice and notice.final_round < link.round_number:
+            raise ForkError(
+                f"the replicas' last final round is {notice.final_round}, but the successor "
+                f"continues round {link.round_number}"
+            )
     return None
