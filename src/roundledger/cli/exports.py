@@ -167,6 +167,11 @@ def _format_report(report: ReplayReport) -> list[str]:
             for slot in report.skipped_slots
         ),
         *(
+            f"Not checked: the referee's verdict on host {slot.host_index} in round "
+            f"{slot.round_number}, because the export lacks its abandoned base."
+            for slot in report.unchecked_verdict_slots
+        ),
+        *(
             f"Re-execution differs for host {item.host_index} in round {item.round_number}: it is "
             "a fake, unless this machine or its plug-in is at fault. The servers pruned that "
             "round, so its checkpoint was derived from their sum."

@@ -24,7 +24,7 @@ from roundledger.protocol.entries import Commit, Finalize, RecordVerdict
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import Position, UnavailableError
+from roundledger.protocol.replies import NotFoundError, Position, UnavailableError
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.disk import lock_directory
@@ -145,6 +145,7 @@ async def _update_directory(
             await job()
 
     await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
+    await asyncio.to_thread(exporter.record_lost_deltas)
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     await asyncio.to_thread(write_index, directory, exporter.snapshots)
@@ -189,6 +190,8 @@ class _Exporter:
     def __init__(self, session: Session, directory: ExportDirectory) -> None:
         self.snapshots: list[Snapshot] = []
         self._object_digests: set[Digest] = set()
+        self._required_deltas: set[Digest] = set()
+        self._lost_deltas: dict[Digest, NotFoundError] = {}
         self._updates = UpdateExporter(session, directory)
         self._directory = directory
         self._manifest = directory.run.manifest
@@ -219,6 +222,8 @@ class _Exporter:
                     digests = [each.header.update_digest for each in item.final_contributions]
                     yield partial(self._updates.ensure_round, final_round, digests)
                     yield from self._iterate_struck_jobs(final_round)
+                    for commit in (final_round.commit, *final_round.retained_commits):
+                        self._required_deltas.update(result.delta for result in commit.results)
                     report_progress(state.final_round, finalization.round_number)
                 case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
                     slot = verdict.header.body.slot
@@ -314,11 +319,23 @@ class _Exporter:
         )
 
     async def _ensure_delta(self, stripe_index: int, round_number: int, digest: Digest) -> None:
-        await _ensure_file(
-            self._directory.get_delta_path(digest),
-            partial(self._directory.read_delta, stripe_index, digest),
-            partial(self._downloader.fetch_delta, stripe_index, round_number, digest),
-        )
+        lost_path = self._directory.get_lost_delta_path(digest)
+        try:
+            await _ensure_file(
+                self._directory.get_delta_path(digest),
+                partial(self._directory.read_delta, stripe_index, digest),
+                partial(self._downloader.fetch_delta, stripe_index, round_number, digest),
+            )
+            await asyncio.to_thread(lost_path.unlink, missing_ok=True)
+        except NotFoundError as error:
+            self._lost_deltas[digest] = error
+
+    def record_lost_deltas(self) -> None:
+        """Raise unless each is of an abandoned commit on which no final update rests."""
+        for digest, error in self._lost_deltas.items():
+            if digest in self._required_deltas:
+                raise error
+            write_file(self._directory.get_lost_delta_path(digest), b"")
 
     async def _fetch_struck_update(self, header: Header) -> bytes:
         round_number, digest = header.slot.round_number, header.update_digest

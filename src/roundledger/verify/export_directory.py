@@ -194,6 +194,10 @@ class ExportDirectory:
     def get_delta_path(self, digest: Digest) -> Path:
         return self.root / "deltas" / f"{digest.hex()}.bin"
 
+    def get_lost_delta_path(self, digest: Digest) -> Path:
+        """Return the file which says that the servers cannot derive a delta any more."""
+        return self.get_delta_path(digest).with_suffix(".lost")
+
     def get_initial_weights_path(self, stripe_index: int) -> Path:
         return self.root / "initial-weights" / f"{stripe_index:04}.bin"
 

@@ -107,6 +107,8 @@ class ReplayReport:
     ancestry: Ancestry
     # The fakes in pruned rounds, which replay always re-executes.
     fakes: tuple[Mismatch, ...]
+    # The slots of the verdicts that it could not repeat, because their abandoned base is lost.
+    unchecked_verdict_slots: tuple[Slot, ...]
 
 
 def replay_export(
@@ -198,6 +200,7 @@ def replay_export(
         ),
         ancestry=ancestry,
         fakes=tuple(sorted(replay.recomputation.mismatches)),
+        unchecked_verdict_slots=tuple(replay.unchecked_verdict_slots),
     )
     check_uncertified_entries(directory, state)
     return report
@@ -281,6 +284,7 @@ class _Replay:
             equivocation_proofs=0,
         )
         self.skipped_slots: set[Slot] = set()
+        self.unchecked_verdict_slots: list[Slot] = []
         self.unchecked_draw_counts: Counter[int] = Counter()
         self._certified = certified
         self._window = window
@@ -372,7 +376,11 @@ class _Replay:
             with label_errors(f"ledger entry {log_index}"):
                 path = find_base_path(self._run.manifest, self._lineage, commit, slot)
             self._taint_check.add_verdict(verdict)
-            if not self._skip_if_removed(slot):
+            directory = self._runner.context.directory
+            digests = (digest for step in path.steps for digest in step.stripe_deltas)
+            if any(directory.get_lost_delta_path(digest).exists() for digest in digests):
+                self.unchecked_verdict_slots.append(slot)
+            elif not self._skip_if_removed(slot):
                 self.recomputation.submit_verdict(log_index, verdict, path)
                 self.counts["referee_reexecutions"] += 1
 
@@ -402,6 +410,10 @@ class _Replay:
         commit, audited_headers = event.commit, []
         self._taint_check.check_round(commit, event.bases)
         directory = self._runner.context.directory
+        for item in (commit, *(retained.commit for retained in event.bases.retained)):
+            for path in (directory.get_lost_delta_path(result.delta) for result in item.results):
+                if path.exists():
+                    raise VerificationError(f"{path} names a delta that is not abandoned")
         is_pruned = directory.get_pruned_path(commit.round_number).exists()
         # An abandoned commit has another sum, which only the updates give.
         has_sums = (

@@ -154,8 +154,13 @@ class DownloadHandler:
                 await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         if delta := store.deltas.get(digest):
             return delta
-        async with self._delta_permits:
-            return store.deltas.put(digest, await store.read_delta(commit.round_number, digest))
+        try:
+            async with self._delta_permits:
+                return store.deltas.put(digest, await store.read_delta(commit.round_number, digest))
+        except DamagedRecordError as error:
+            if digest not in store.irreproducible_digests:
+                raise
+            raise NotFoundError(f"nothing reproduces the lost delta {digest.hex()}") from error
 
     async def _copy_delta(self, commit: StripeCommit) -> None:
         store, digest = self._store, commit.result.delta
