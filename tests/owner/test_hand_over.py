@@ -457,6 +457,29 @@ def test_draft_has_the_current_machines_and_node_settings(old, new):
     assert draft.nodes.aggregator.retention_rounds == 77
 
 
+def test_a_repeated_exclusion_signs_only_new_ranges(old):
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    assert run_json("data", "exclude", old, "--bytes", "9000-9099")["orders"] == []
+    run_json("data", "exclude", old, "--bytes", "9000-9099", "--bytes", "0-9")
+    owner = Owner(old)
+    last_order = query_cluster(owner.directory, partial(fetch_orders, run=owner.run))[-1]
+    assert last_order.body.action.ranges == (ChunkRange(0, 1),)
+
+
+def test_reading_rounds_include_the_erased_part_of_a_document(old, tmp_path):
+    def list_reports():
+        return [run_json("data", "rounds", old, "--document", tmp_path / name) for name in "abc"]
+
+    for name, text in zip(
+        "abc", (TEXT[8000:9000], TEXT[16_000:17_000], TEXT[8000:8192]), strict=True
+    ):
+        (tmp_path / name).write_text(text)
+    expected = list_reports()
+    run_json("data", "exclude", old, "--bytes", "9000-15999")
+    run_json("data", "remove", old)
+    assert list_reports() == expected
+
+
 def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):
     (tmp_path / "text").write_text(TEXT[20_000:])
     run_json("hand-over", old, new)

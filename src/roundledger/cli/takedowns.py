@@ -52,7 +52,9 @@ def list_reading_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """List the committed rounds that read the chunks of some documents."""
-    ranges, _ = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    ranges, _ = _locate_chunks(
+        directory, documents or [], byte_ranges or [], text_field, includes_erased=True
+    )
     if not ranges:
         raise ConfigurationError(_ABSENT_MESSAGE)
     readers = _query_planner(directory, lambda planner: planner.list_readers(ranges))
@@ -98,6 +100,13 @@ def exclude_data(
 
     fingerprints += _query_planner(directory, hash_ranges)
     save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
+    is_unconfirmed = any(item.body.action == action for item in owner.list_unconfirmed_orders())
+    if (documents or not output) and not is_unconfirmed:
+        new_ranges = _query_planner(directory, lambda planner: planner.select_new_ranges(ranges))
+        if not (new_ranges or output):
+            print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
+            return
+        action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])
     issue_order(directory, action, output, as_json)
 
 
@@ -131,7 +140,11 @@ def _parse_byte_range(text: str) -> range:
 
 
 def _locate_chunks(
-    directory: Path, documents: list[Path], range_texts: list[str], text_field: str
+    directory: Path,
+    documents: list[Path],
+    range_texts: list[str],
+    text_field: str,
+    includes_erased: bool = False,
 ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
     if not (documents or range_texts):
         raise ConfigurationError("name the data with --document or --bytes")
@@ -140,7 +153,8 @@ def _locate_chunks(
     async def locate_data(
         planner: TakedownPlanner,
     ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
-        return await planner.locate_chunks(byte_ranges, documents, text_field), planner.fingerprints
+        ranges = await planner.locate_chunks(byte_ranges, documents, text_field, includes_erased)
+        return ranges, planner.fingerprints
 
     return _query_planner(directory, locate_data)
 

@@ -14,6 +14,8 @@ MIN_FRAGMENT_BYTES = 8
 # Above this many patterns, an index of their blocks selects those to search for in a batch.
 MAX_UNINDEXED_PATTERN_COUNT = 16
 BLOCK_BYTES = 32
+# The bytes of tokens per decoded byte, if each byte and a space after it take four.
+MAX_TOKEN_EXPANSION = 8
 
 ChunkDecoder = Callable[[int, bytes], bytes]
 
@@ -74,11 +76,23 @@ def _list_intact_ranges(dataset: Dataset) -> list[range]:
 
 
 def _search_chunks(
-    dataset: Dataset, indexes: range, index: _PatternIndex, decode_chunk: ChunkDecoder | None
+    dataset: Dataset,
+    indexes: range,
+    index: _PatternIndex,
+    decode_chunk: ChunkDecoder | None,
+    includes_erased: bool,
 ) -> Iterator[tuple[int, range]]:
     patterns = index.patterns
     chunk_bytes, overlap_bytes = dataset.spec.chunk_bytes, max(map(len, patterns))
     is_end_cut = indexes.stop < count_chunks(dataset.spec)
+    # The bounds of `indexes` together with the erased ranges on either side.
+    erased = dataset.removed.ranges
+    first_byte = chunk_bytes * next(
+        (item.start for item in erased if item.stop == indexes.start), indexes.start
+    )
+    stop_byte = chunk_bytes * next(
+        (item.stop for item in erased if item.start == indexes.stop), indexes.stop
+    )
     # The decoded chunks from `first_index` on, of which `searched_bytes` were in the last batch.
     parts, first_index, searched_bytes = list[bytes](), indexes.start, 0
     for batch_start in indexes[::SEARCH_BATCH_CHUNKS]:
@@ -101,23 +115,37 @@ def _search_chunks(
                 tail = data[-len(pattern) :][::-1]
                 spans.append((len(data) - _measure_fragment(tail, pattern[::-1], False), len(data)))
             for start, stop in (span for span in spans if span[0] < span[1]):
+                missing_bytes = (len(pattern) - (stop - start)) * includes_erased
+                if decode_chunk:
+                    missing_bytes *= MAX_TOKEN_EXPANSION
+                before, after = missing_bytes * (start == 0), missing_bytes * (stop == len(data))
                 if decode_chunk:
                     start = bisect_right(ends, start) * chunk_bytes
                     stop = (bisect_right(ends, stop - 1) + 1) * chunk_bytes
                 offset = first_index * chunk_bytes
-                yield pattern_index, range(offset + start, offset + stop)
+                yield (
+                    pattern_index,
+                    range(
+                        max(first_byte, offset + start - before),
+                        min(stop_byte, offset + stop + after),
+                    ),
+                )
         dropped_count = bisect_right(ends, len(data) - overlap_bytes)
         parts, first_index = parts[dropped_count:], first_index + dropped_count
         searched_bytes = sum(map(len, parts))
 
 
 def find_occurrences(
-    dataset: Dataset, patterns: Sequence[bytes], decode_chunk: ChunkDecoder | None = None
+    dataset: Dataset,
+    patterns: Sequence[bytes],
+    decode_chunk: ChunkDecoder | None = None,
+    includes_erased: bool = False,
 ) -> Iterator[tuple[int, range]]:
     """Yield the index of a pattern and a byte range that holds it, or what an erasure left of it.
 
     With `decode_chunk(index, data)`, its results are searched, and each range is of whole chunks.
+    With `includes_erased`, the range of a fragment also covers the erased part that it implies.
     """
     index = _PatternIndex(patterns)
     for indexes in _list_intact_ranges(dataset):
-        yield from _search_chunks(dataset, indexes, index, decode_chunk)
+        yield from _search_chunks(dataset, indexes, index, decode_chunk, includes_erased)

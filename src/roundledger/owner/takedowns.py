@@ -91,7 +91,11 @@ class TakedownPlanner:
         self._downloader = Downloader(session, manifest)
 
     async def locate_chunks(
-        self, byte_ranges: Sequence[range], paths: Sequence[Path], text_field: str
+        self,
+        byte_ranges: Sequence[range],
+        paths: Sequence[Path],
+        text_field: str,
+        includes_erased: bool = False,
     ) -> tuple[ChunkRange, ...]:
         """Return the chunks that overlap `byte_ranges` or any copy of a document in `paths`."""
         for item in byte_ranges:
@@ -99,10 +103,19 @@ class TakedownPlanner:
                 raise ConfigurationError(
                     f"byte {item.stop - 1} is beyond the dataset's {self._spec.byte_count} bytes"
                 )
-        found = await self._find_documents(paths, text_field) if paths else []
+        found = await self._find_documents(paths, text_field, includes_erased) if paths else []
         size = self._spec.chunk_bytes
         return merge_ranges(
             ChunkRange(item.start // size, -(-item.stop // size)) for item in (*byte_ranges, *found)
+        )
+
+    async def select_new_ranges(self, ranges: Sequence[ChunkRange]) -> tuple[ChunkRange, ...]:
+        """A range that is excluded again would count twice towards the run's limit."""
+        excluded = merge_exclusions((await self._reader.fetch_takedowns()).exclusions)
+        return tuple(
+            item
+            for item in ranges
+            if not any(old.start <= item.start and item.stop <= old.stop for old in excluded)
         )
 
     async def fingerprint_ranges(self, byte_ranges: Sequence[range], is_offline: bool) -> None:
@@ -135,7 +148,9 @@ class TakedownPlanner:
             return verify_text(self._spec, read_file(node.dataset_path, self._spec.byte_count))
         return PartialDataset(self._spec)
 
-    async def _find_documents(self, paths: Sequence[Path], text_field: str) -> list[range]:
+    async def _find_documents(
+        self, paths: Sequence[Path], text_field: str, includes_erased: bool
+    ) -> list[range]:
         recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
         dataset: Dataset
         decode_chunk, lost = None, dict[int, Digest]()
@@ -162,7 +177,7 @@ class TakedownPlanner:
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
         occurrences = await asyncio.to_thread(
-            set, find_occurrences(dataset, patterns, decode_chunk)
+            set, find_occurrences(dataset, patterns, decode_chunk, includes_erased)
         )
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
@@ -171,8 +186,12 @@ class TakedownPlanner:
             raise ConfigurationError(
                 f"{names[absent[0]]} is not in the dataset; it must match exactly"
             )
+        if includes_erased and removed.ranges and not absent:
+            self.report_note("Not searched: copies that lie wholly in erased chunks (--bytes).")
         for index in absent:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
+        if includes_erased:
+            return [byte_range for _, byte_range in occurrences]
         self.fingerprints += (
             build_fingerprint(item, bool(decode_chunk), is_named=True) for item in patterns
         )
