@@ -40,6 +40,9 @@ A second independent test found more faults:
 | With `--parent-directory`, a server with a replaced certificate could list the exclusions, which nobody signs | That query refuses the directory's revoked certificates | `test_continuation_refuses_the_certificates_that_its_parent_revoked` |
 | `init --from` did not name an ancestor of which it had no certificate | It does | `test_continuation_names_an_ancestor_without_a_certificate` |
 
+On real processes with a byte-level and a Metaspace tokenizer, the second after `data remove`, `hand-over` refused six arrangements of two excluded documents and
+`init --from` two. Both accepted the clean corpus, which kept a shared licence. That needed no fix.
+
 **Tests.** `test_a_document_is_recognized_among_other_text` and `test_continuation_asks_*` in `tests/owner/test_hand_over.py`,
 `test_fingerprints_of_any_length_are_found_at_any_offset`, and `test_a_hand_over_finds_an_excluded_document_in_other_tokens`.
 

@@ -11,4 +11,4 @@ ledger contradicts `lineage_reexecuted_count`.
 convicted keys vouch for it, and `fetch --fully-verified` rests on that number. Signing it only for old clients does not help, because
 anybody can pass that certificate on. A false refusal is the smaller harm, so the changelog tells verifiers to upgrade.
 
-**Test.** None is possible without the old program. `replay` of this release accepts the certificates of both.
+**Test.** `test_certificate_has_the_count_that_replay_of_0_1_0_requires` is expected to fail. `replay` of this release accepts the certificates of both.

@@ -2,9 +2,12 @@
 
 import pytest
 
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 from roundledger.verify.downloads import fetch_verified_certificate
-from tests.client.scenarios import create_cluster, start_auditors
+from tests.client.scenarios import create_cluster, start_auditors, wait_for_completion
+from tests.referee.scenarios import ManualAuditor
 from tests.verify.test_ledger_notices import replace_key, sign_again
 
 
@@ -29,3 +32,23 @@ def test_certificate_of_replaced_keys_is_refused_offline():
     certificate = cluster.loop.run(play_scenario())
     with pytest.raises(VerificationError):
         sign_again(cluster.keyed_run, certificate, orders=(), lineage_contribution_count=777)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that count would be false")
+def test_certificate_has_the_count_that_replay_of_0_1_0_requires():
+    cluster = create_cluster(last_round=2, audit=AuditPolicy(sample_ppm=MILLION, repeat_ppm=0))
+
+    async def play_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(9, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+        await cluster.wait_for_state(lambda state: state.active_auditors)
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        await wait_for_completion(cluster)
+        await (await ManualAuditor(cluster, 50).enroll()).open_challenge(2, 0)
+        state = await cluster.wait_for_state(lambda state: set(state.convictions) == {0, 9})
+        session = cluster.create_session("user")
+        session.observe_position(state.position)
+        return await fetch_verified_certificate(session, cluster.run)
+
+    # That release counts every logged pass for good.
+    assert cluster.loop.run(play_scenario()).finalization.lineage_reexecuted_count == 2
