@@ -5,9 +5,12 @@ import asyncio
 from roundledger.harness.behaviors import CorruptOperation, StaySilent
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.manifest import PolicyV2
+from roundledger.server.referee.cases import Case
 from roundledger.server.referee.settings import RefereeSettings
 from tests.client.scenarios import create_cluster
-from tests.referee.scenarios import ManualAuditor, record_verdicts
+from tests.referee.scenarios import ManualAuditor, fetch_task, record_verdicts
+from tests.referee.test_referee import Scenario
+from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.loop import wait_until
 
 
@@ -37,3 +40,29 @@ def test_struck_updates_without_a_pass_overtake_older_false_challenges():
     slots = [verdict.header.body.slot for verdict in verdicts]
     expected = [(3, 0), (1, 0), (2, 0), (1, 1), (1, 2)]
     assert [(slot.round_number, slot.host_index) for slot in slots] == expected
+
+
+def test_confirmations_of_an_urgent_slot_overtake_those_that_wait_for_a_worker(monkeypatch):
+    permits, round_numbers = asyncio.Semaphore(RefereeSettings().max_reexecutions), []
+    execute_slot = SimulatedConfirmer.execute_slot
+
+    async def execute_on_worker(confirmer, program, slot, *arguments):
+        async with permits:
+            round_numbers.append(slot.round_number)
+            await asyncio.sleep(1)
+            return await execute_slot(confirmer, program, slot, *arguments)
+
+    async def play_scenario(cluster, _):
+        async def confirm_round(round_number, delay_seconds):
+            task = await fetch_task(cluster, round_number, 0)
+            await asyncio.sleep(delay_seconds)
+            evaluator = cluster.nodes["referee-0"]._evaluator
+            await evaluator.confirm_result(Case(task.header, task.stripe_weights))
+
+        await cluster.wait_for_state(lambda state: state.head_round == 2)
+        await asyncio.gather(confirm_round(2, 0), confirm_round(1, 0.5))
+
+    monkeypatch.setattr(SimulatedConfirmer, "execute_slot", execute_on_worker)
+    monkeypatch.setattr("roundledger.server.referee.evaluator.is_built_in", lambda name: False)
+    Scenario(last_round=2).run(play_scenario)
+    assert round_numbers == [2] * 2 + [1] * 8 + [2] * 6

@@ -1,6 +1,6 @@
 """The headers on which the ledger awaits a verdict, in the referee's order of priority."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -30,10 +30,11 @@ class Case(NamedTuple):
         return self.header.body.slot
 
 
-def list_cases(state: LedgerState) -> list[Case]:
+def list_cases(state: LedgerState, suspected: Iterable[Case] = ()) -> list[Case]:
     """Put first what is most likely a fake on which hosts are training.
 
-    A key's false challenges then cannot delay a verdict that matters.
+    A key's false challenges then cannot delay a verdict that matters. `suspected` are the slots of
+    equivocations. They hold finality, unlike the rechecks of final rounds.
     """
     struck = [
         (item.has_pass, Case(item.header, item.stripe_weights))
@@ -51,18 +52,24 @@ def list_cases(state: LedgerState) -> list[Case]:
         for round_ in state.open_rounds
         for item in list_replayable_records(state, round_)
     )
-    audits = (
-        item
-        for item in list_referee_audits(state)
-        if not has_removed_data(state, item.header.body.slot)
-    )
+    tasks = list_referee_audits(state)
+
+    def iterate_audits(is_final: bool) -> Iterator[Case]:
+        for task in tasks:
+            slot = task.header.body.slot
+            is_selected = (slot.round_number <= state.final_round) == is_final
+            if is_selected and not has_removed_data(state, slot):
+                yield Case(task.header, task.stripe_weights)
+
     cases = chain(
         (case for has_pass, case in struck if not has_pass),
         (case for is_discredited, case in disputed if not is_discredited),
         (case for _, case in (*disputed, *struck)),
         replayable,
-        (Case(audit.header, audit.stripe_weights) for audit in islice(audits, MAX_AUDIT_CASES)),
+        islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
+        suspected,
+        islice(iterate_audits(is_final=True), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
 

@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.client.context import RunResources
@@ -67,6 +67,9 @@ class Evaluator:
         self._max_loaded_count = settings.max_reexecutions + 1
         self._ranks: dict[Slot, int] = {}
         self._requested_slots: list[Slot] = []
+        self._max_worker_count = settings.max_reexecutions
+        # The confirmations that run or wait, in order of arrival.
+        self._worker_slots: dict[object, Slot] = {}
         self._queue_changes = ChangeNotifier()
 
     def rank_slot(self, slot: Slot) -> Rank:
@@ -155,8 +158,9 @@ class Evaluator:
             try:
                 if index == 0:
                     return await compute_result()
-                program = self.resources.program
-                return await self._confirmer.execute_slot(program, slot, weights, dataset, index)
+                program, confirmer = self.resources.program, self._confirmer
+                async with self._acquire_worker(slot):
+                    return await confirmer.execute_slot(program, slot, weights, dataset, index)
             except ExecutionFailedError as error:
                 failures.append(error)
                 return str(error)
@@ -176,6 +180,23 @@ class Evaluator:
             execution = await self._engine.run_computation(job, computation)
         self.reexecution_count += 1
         return execution
+
+    @asynccontextmanager
+    async def _acquire_worker(self, slot: Slot) -> AsyncIterator[None]:
+        """Wait until this confirmation of `slot` is among the most urgent ones."""
+        key, slots = object(), self._worker_slots
+
+        def is_admitted() -> bool:
+            ordered = sorted(slots, key=lambda item: self.rank_slot(slots[item]))
+            return key in ordered[: self._max_worker_count]
+
+        slots[key] = slot
+        try:
+            await self._queue_changes.wait_until(is_admitted, None)
+            yield
+        finally:
+            del slots[key]
+            self._queue_changes.notify()
 
     @contextmanager
     def _enter_queue(self, slot: Slot) -> Iterator[None]:

@@ -134,12 +134,12 @@ class Referee:
         tasks: dict[Hashable, asyncio.Task[None]] = {}
         while True:
             self._job_event.clear()
-            cases = [*self._suspect_cases, *list_cases(self._follower.state)]
-            suspected = [Case(proof.first, ()) for proof in self.state.suspicions]
-            self._evaluator.order_cases([*cases, *suspected])
+            suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
+            cases = [*self._suspect_cases, *list_cases(self.state, suspected)]
+            self._evaluator.order_cases(cases)
             self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_problems(self._follower.state)
-            jobs = self._list_jobs(cases)
+            jobs = self._list_jobs([case for case in cases if case not in suspected])
             for key in [key for key in tasks if key not in jobs]:
                 tasks.pop(key).cancel()
             for key, job in jobs.items():
