@@ -11,7 +11,7 @@ because it needs a new command, which is no proof that it cannot be fixed.
 **Fix.** In a plug-in's run under revision 1 or of version 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
 from every round that was not final. The referee runs its usual trials of the slot, and logs `variation` or the `equivocation`.
 
-- It does so only for a slot that the key may fill now, or for which the ledger holds its header. At most 64 per key are open.
+- It does so only for a slot that the key may fill now, or for which the ledger holds its header. Beyond 64 per key, a proof [waits](deferred-suspicions.md).
 - A slot of a participant that is no host convicts at once, and one whose data is removed without a trial.
 - Once a slot has varied, replicas refuse another referee's `equivocation` for it.
 - A pair for any other slot is dropped. It has no effect, and cannot be tried.
@@ -31,7 +31,7 @@ prove an excused pair again before its round has opened. And any participant's s
 
 **What remains.** In a plug-in's run, an equivocation on a slot that the ledger never gave to the key convicts nobody. Clones sign the same bytes in a
 history that a restore discards, and its weights are gone. The same holds for a slot that a rollback abandoned, once its round is final: an independent
-test found that case. A key's proof beyond 64 open ones is dropped too, which matters only if all of those vary. Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
+test found that case. Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
 
 **Cost.** With a plug-in, an equivocation needs a working referee, and delays finality by one confirmed re-execution. Built-in programs are not affected.
 Earlier releases cannot replay a version 1 run past that command. It has no pardons, so a wrong conviction there would be worse.

@@ -8,20 +8,29 @@ import pytest
 
 from roundledger.harness.behaviors import Equivocate
 from roundledger.ledger.state import RejectedCommandError
-from roundledger.ledger.suspicions import MAX_SUSPICIONS_PER_EXECUTOR, build_equivocation_command
+from roundledger.ledger.suspicions import (
+    MAX_SUSPICIONS_PER_EXECUTOR,
+    build_equivocation_command,
+    exceeds_suspicion_limit,
+)
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import PROPOSE, ProposeRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.server.replica.request_checks import check_request
 from roundledger.training.dataset import count_chunks, hash_chunk
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.test_evidence import get_detector
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
 from tests.client.scenarios import (
@@ -32,7 +41,7 @@ from tests.client.scenarios import (
     wait_for_completion,
 )
 from tests.ledger.script import build_header
-from tests.referee.scenarios import ManualAuditor
+from tests.referee.scenarios import ManualAuditor, fetch_task
 from tests.referee.test_mistakes import (
     ALL_VERSIONS,
     HOSTS,
@@ -149,7 +158,7 @@ def test_suspicions_are_bounded_and_logged_once():
         check_request(script.state, entries.RecordEquivocation(command.proof), ())
     for number in range(2, 2 + MAX_SUSPICIONS_PER_EXECUTOR):
         script.apply(build_equivocation_command(script.state, build_proof(number), is_final=True))
-    assert build_equivocation_command(script.state, build_proof(99), is_final=True) is None
+    assert exceeds_suspicion_limit(script.state, entries.SuspectEquivocation(build_proof(99)))
     script.convict_participant(0)
     assert not script.state.suspicions
 
@@ -187,9 +196,45 @@ def test_equivocation_on_an_abandoned_slot_of_a_final_round_is_logged():
     assert build_equivocation_command(script.state, build_proof(2, base_digest))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is bounded")
-def test_equivocation_beyond_the_bound_is_logged():
-    script, _ = start_script()
-    for number in range(1, 1 + MAX_SUSPICIONS_PER_EXECUTOR):
-        script.apply(entries.SuspectEquivocation(build_proof(number)))
-    assert build_equivocation_command(script.state, build_proof(99), is_final=True)
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_simulated
+async def test_equivocation_beyond_the_bound_is_logged_once_another_is_settled(is_restarted):
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    proofs = [build_proof(2 + index) for index in range(MAX_SUSPICIONS_PER_EXECUTOR)]
+    for proof in proofs:
+        cluster.replica.append(entries.SuspectEquivocation(proof))
+    await asyncio.sleep(1)
+    headers = [cluster.build_uploads(0, variant)[0].header for variant in "ab"]
+    get_detector(cluster, 0).add_headers(headers)
+    await asyncio.sleep(10)
+    assert cluster.state.suspicions == proofs
+    if is_restarted:
+        cluster.crash_node(0)
+        cluster.start_node(0)
+    cluster.replica.append(entries.RecordVariation(proofs[0].first))
+    await asyncio.sleep(10)
+    assert cluster.state.suspicions == [*proofs[1:], EquivocationProof(*headers)]
+
+
+def test_trial_that_holds_finality_precedes_the_rechecks_of_final_contributions():
+    cluster = create_audited_cluster()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in HOSTS:
+            cluster.start_participant(index, is_auditor=True)
+        await wait_for_completion(cluster)
+        cluster.nodes["referee-0"].engine.pace = lambda job: 10
+        tasks = [await fetch_task(cluster, number, i) for number in (1, 2, 3) for i in HOSTS]
+        first = tasks[0].header
+        context = cluster.participants[0].participant._context
+        second = context.sign_statement(build_header(first.body.slot, 0, "b").body)
+        rechecks = tuple(Recheck(task.header, task.stripe_weights) for task in tasks[1:])
+        session, proof = cluster.create_session("replica-0"), EquivocationProof(first, second)
+        for command in (RequestRechecks(rechecks), entries.SuspectEquivocation(proof)):
+            await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
+        state = await cluster.wait_for_state(lambda state: state.convictions)
+        assert len(rechecks) - len(state.audits.rechecks) <= RefereeSettings().max_reexecutions
+
+    cluster.loop.run(run_scenario())

@@ -13,7 +13,7 @@ from roundledger.protocol.entries import RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.training.built_ins import BUILT_IN_PROGRAMS
 
-# Bounds the state while no referee runs.
+# Bounds the state while no referee runs. The leader adds only slots of non-final rounds beyond it.
 MAX_SUSPICIONS_PER_EXECUTOR = 64
 
 
@@ -53,11 +53,17 @@ def build_equivocation_command(
         return RecordEquivocation(proof)
     # Any other slot may be from a history that a restore has discarded, and has no effect here.
     is_real = is_final or _is_assigned_slot(state, header)
-    count = sum(
-        item.first.body.executor_index == header.executor_index for item in state.suspicions
-    )
-    is_new = count < MAX_SUSPICIONS_PER_EXECUTOR and not _is_suspected_or_varying(state, proof)
+    is_new = not _is_suspected_or_varying(state, proof)
     return SuspectEquivocation(proof) if is_real and is_new else None
+
+
+def exceeds_suspicion_limit(
+    state: LedgerState, command: RecordEquivocation | SuspectEquivocation
+) -> bool:
+    """Return whether `command` must wait until the referee has tried another slot of its key."""
+    index = command.proof.first.body.executor_index
+    count = sum(item.first.body.executor_index == index for item in state.suspicions)
+    return isinstance(command, SuspectEquivocation) and count >= MAX_SUSPICIONS_PER_EXECUTOR
 
 
 def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:

@@ -12,7 +12,11 @@ from contextlib import suppress
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.pardons import can_convict_equivocator
-from roundledger.ledger.suspicions import build_equivocation_command, uses_suspicions
+from roundledger.ledger.suspicions import (
+    build_equivocation_command,
+    exceeds_suspicion_limit,
+    uses_suspicions,
+)
 from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
@@ -211,6 +215,8 @@ class EquivocationDetector:
         is_final = await self._has_final_header(proof.first.body)
         command = build_equivocation_command(ledger.state, proof, is_final)
         if command and can_convict_equivocator(ledger.state, proof.first.body):
+            if exceeds_suspicion_limit(ledger.state, command):
+                raise UnavailableError(f"executor {executor_index} has too many open suspicions")
             await ledger.propose(command)
         del self._proofs[key]
         if executor_index in ledger.state.convictions:
