@@ -1,10 +1,12 @@
 """When a pass stands. Finality, certificates and every report of verified work use only this."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
+from functools import partial
 
 from roundledger.ledger.audits.coverage import iterate_coverable
 from roundledger.ledger.audits.lifecycle import PHASE_RULES
 from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
+from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.history import FinalContribution, Finding
@@ -69,13 +71,13 @@ def _list_passed(state: LedgerState) -> list[Contribution]:
 
 
 def _iterate_weakly_covered(
-    state: LedgerState, round_: Round, contradicted_keys: Set[ParticipantIndex]
+    state: LedgerState, round_: Round, is_standing: Callable[[Contribution], bool]
 ) -> Iterator[Contribution]:
     """Yield the unaudited contributions of `round_` that no standing pass covers."""
     weak_ids, covered_indexes = set(), dict[tuple[int, bool], int]()
     for item in _list_passed(state):
         # A varying slot counts as checked.
-        if _has_standing_pass(item, contradicted_keys) or item.finding is Finding.VARYING:
+        if is_standing(item) or item.finding is Finding.VARYING:
             key = item.header.executor_index, item.is_substituted
             covered_indexes[key] = max(covered_indexes.get(key, 0), item.accept_index)
         else:
@@ -91,13 +93,24 @@ def _iterate_weakly_covered(
                 yield item
 
 
+def iterate_lacking_coverage(state: LedgerState, round_: Round) -> Iterator[Contribution]:
+    """Yield the unaudited contributions of `round_` that no held pass covers, even once it stands.
+
+    Unlike this, `covered_indexes` can include a pass whose contribution a rollback has dropped.
+    """
+    return _iterate_weakly_covered(
+        state, round_, lambda item: item.audits.phase is not AuditPhase.DROPPED
+    )
+
+
 def find_standing_blocker(state: LedgerState, round_: Round) -> Blocker | None:
     """Return a blocker if `round_` rests on a pass, of any round, that does not stand."""
     contradicted_keys, contributions = _list_contradicted_keys(state), round_.contributions.values()
     passed = [item for item in contributions if item.is_reexecuted]
     weak = [item for item in passed if not _has_standing_pass(item, contradicted_keys)]
     if not weak and len(passed) < len(contributions):
-        weak = list(_iterate_weakly_covered(state, round_, contradicted_keys))
+        is_standing = partial(_has_standing_pass, contradicted_keys=contradicted_keys)
+        weak = list(_iterate_weakly_covered(state, round_, is_standing))
     if not weak:
         return None
     return Blocker(
