@@ -6,8 +6,11 @@ import pytest
 
 from roundledger.harness.behaviors import IgnoreAudits
 from roundledger.ledger.audits.duties import list_referee_audits
+from roundledger.ledger.audits.pool import PEAK_ROUND_COUNT
+from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY
 from roundledger.protocol.entries import Tick
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Policy, PolicyV2
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy, PolicyV2
+from roundledger.protocol.orders import Revoke
 from tests.audits.script import AuditScript
 from tests.client.scenarios import create_cluster
 from tests.ledger.script import ROUND_MS
@@ -104,3 +107,39 @@ def test_restarts_of_the_leader_do_not_restart_the_wait_for_auditors():
         assert cluster.observer.state.is_run_complete
 
     cluster.loop.run(run_scenario())
+
+
+def finalize_without_auditors(script):
+    """Let only the referee answer, for twice the time after which it takes over."""
+    for _ in range(2 * PEAK_ROUND_COUNT):
+        script.advance_time(ROUND_MS, ROUND_MS)
+        script.apply(Tick())
+        for task in list_referee_audits(script.state):
+            script.reexecute_header(task.header)
+        script.finalize_ready_rounds()
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_abandoned_best_effort_audits_leave_the_referee_capacity_for_coverage(is_revoked):
+    count = REFEREE_AUDIT_CAPACITY + 8
+    script = AuditScript(count, count, sample_ppm=0, coverage=Coverage.LATEST, best_effort=True)
+    script.run_rounds()
+    script.run_planner()
+    assert len(script.state.audits.pending) == count
+    script.disconnect_auditors(script.auditors)
+    if is_revoked:
+        script.apply_order(Revoke(tuple(script.auditors)))
+    finalize_without_auditors(script)
+    assert script.state.final_round == 1
+
+
+def test_coverage_is_audited_although_the_last_departure_of_an_auditor_is_not_logged():
+    script = AuditScript(3, 2, sample_ppm=0, coverage=Coverage.LATEST)
+    script.run_rounds()
+    script.answer_audits()
+    for index in script.auditors:
+        script.time_ms += 1
+        script.disconnect_auditors([index])
+    assert list(script.state.audits.pool.ready) == script.auditors[-1:]
+    finalize_without_auditors(script)
+    assert script.state.final_round == 1

@@ -196,11 +196,13 @@ class AcceptanceDrawPlanner(AuditPlanner):
         """A coverage audit starts only when it can run soon, because a later target covers more."""
         state = self._state
         max_count = free_counts.total() - sample_count
+        required_count = sum(len(round_.audits.required_ids) for round_ in state.rounds.values())
         if not state.active_auditors or is_pool_absent(state):
-            max_count = REFEREE_AUDIT_CAPACITY - len(state.audits.pending)
-        elif state.audits.pool.online and not state.audits.pool.ready:
-            # Lapsed auditors have no capacity, and the referee covers their own work.
-            max_count = int(not any(audit.is_required for audit in state.audits.pending.values()))
+            max_count = REFEREE_AUDIT_CAPACITY - required_count
+        elif state.audits.pool.online and not free_counts:
+            # Auditors that lapsed, or left without an entry, have no capacity. Only a required
+            # audit leads to their replacement by the referee.
+            max_count = int(not required_count)
         targets = islice(iterate_coverage_targets(state, time_ms), max(0, max_count))
         additions = [(contribution, AuditReason.COVERAGE) for contribution in targets]
         # During re-derivation, auditors' cores are better spent on substituting.
