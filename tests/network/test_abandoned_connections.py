@@ -14,16 +14,18 @@ from tests.network.support import ECHO, TIMEOUT_MS, Echo, connect_peer, start_pe
 
 def test_connection_that_timed_out_after_its_handshake_sends_no_ping(monkeypatch, caplog):
     connection_type = peer_transport._CallerConnection
-    connection_made = connection_type.connection_made
+    connection_made, paused_connections = connection_type.connection_made, []
 
     def pause_after_hello(connection, transport):
         connection_made(connection, transport)
         time.sleep(0.6)
+        paused_connections.append(connection)
 
     async def call_peer(port):
         with closing(connect_peer(port, connect_timeout_ms=300, silence_timeout_ms=8000)) as caller:
-            with pytest.raises(UnavailableError, match="connect_timeout_ms"):
-                await caller.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            while not paused_connections:  # On a busy machine, an attempt can time out earlier.
+                with pytest.raises(UnavailableError, match="connect_timeout_ms"):
+                    await caller.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
             await asyncio.sleep(1.1)
 
     async def scenario():
