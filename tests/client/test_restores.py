@@ -245,3 +245,26 @@ def test_client_of_an_earlier_release_is_refused_after_an_exclusion_and_after_it
             await run.cluster.create_session("release-0.2.0").call_replica(POLL_DUTIES, request)
 
     run.cluster.loop.run(run_scenario())
+
+
+def test_aggregators_return_to_the_latest_ledger_after_refusing_a_shorter_one():
+    run = RestorableRun()
+    cluster = run.cluster
+
+    async def run_scenario():
+        await run.start_run()
+        await cluster.wait_for_state(lambda state: state.final_round >= 4)
+        replica_names = cluster.run.manifest.list_replica_names()
+        images = {name: cluster.disks[name].copy_image() for name in replica_names}
+        run.restore_backup(is_replicas_only=True)
+        await asyncio.sleep(10)
+        for name, image in images.items():
+            cluster.kill_process(name)
+            cluster.disks[name].restore_image(image)
+            cluster.start_node(name)
+        await asyncio.sleep(10)
+        assert [name for name in cluster.node_names if not cluster.is_ready(name)] == ["referee-0"]
+        [problem] = cluster.nodes["referee-0"]._problems.list_problems()
+        assert "delete this referee's ledger.anchor" in problem.message
+
+    cluster.loop.run(run_scenario())

@@ -63,6 +63,7 @@ class Aggregator:
         self._settings = settings
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
+        ledger.has_checked_history = False
         self._dataset = DatasetService(context, settings, ledger, dataset)
         stripe_indexes = [
             index
@@ -153,6 +154,7 @@ class Aggregator:
                 await self._spool.recover()
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
+                self.ledger.has_checked_history = True
                 await self._shared.detector.recover()
                 await self._shared.space.measure_disk()
                 return
