@@ -28,9 +28,34 @@ keep aborting each other.
 **Cost.** While the limit is more than half used, a download takes 16 times as many reads, and beyond seven eighths
 128 times as many.
 
-**Not covered.** Uploads, and replies that are encoded whole, cannot be split. Many addresses can still fill
-their limits, which takes a firewall, as for any such flood. Checking an upload's signed header before its body is
-reserved might help, and was not built. `tests/network/test_limits.py` has the expected failure.
-
 **Tests.** `test_slow_readers_at_many_addresses_leave_room_for_a_download` and
 `test_slow_readers_beyond_the_limit_hold_a_bounded_quota_each` in `tests/network/test_limits.py`.
+
+## Uploads and whole replies
+
+These cannot be split, so 20 slow senders still held a limit of ten bodies, and slow readers likewise.
+
+**Uploads.** Only a key tells a slow volunteer from a slow stranger. A volunteer now sends a signed credential in a header, and the
+last quarter of both limits on bodies takes one body per active key. A node checks the signature only once it needs that quarter.
+
+| Rejected | Why |
+|---|---|
+| Checking the upload's own signed header | It covers neither passes nor dispute moves, and needs a parser for part of a body |
+| Sending the signed presence | A cache in front of the aggregators could then replay it to the replicas |
+| Counting bytes as they arrive | A client sends all but the end of its body at once |
+| Disconnecting the slowest sender | A few faster connections would displace every slow volunteer |
+| Spooling bodies to disk | It moves the limit to the disk that the rounds need |
+
+**Whole replies.** A reader has no key. In the last eighth of the limit, a new reply therefore closes the connections of the oldest.
+The other seven eighths are never displaced, so a real overload still makes progress. To displace a reader, others must request
+64 MiB while it reads, which is a flood unless that reader is slow.
+
+**Cost.** About 170 bytes per POST. Clients without a credential get three quarters of the limits on bodies, and wait behind the others
+in an overload. Small replies can exceed `max_small_body_bytes` by an eighth.
+
+**Open.** A body of over 2 KiB without a credential can still be delayed: that of a volunteer of 0.2.0, or a large order, whose
+signer may be offline. No node can tell it from a stranger's before it has arrived. Enough enrolled keys can also hold the last
+quarter, until the owner revokes them.
+
+**Tests.** Those from `test_slow_senders_at_many_addresses_leave_room_for_an_upload` to
+`test_slow_readers_at_many_addresses_leave_room_for_a_whole_reply`. One is expected to fail.

@@ -21,7 +21,8 @@ from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.replies import ERROR_TYPES, NotFoundError, Position
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route, Service
 from roundledger.protocol.signatures import SigningKey
-from tests.support.runs import derive_seed
+from roundledger.protocol.upload_credentials import format_credential
+from tests.support.runs import derive_key, derive_seed
 
 RUN_ID = bytes(range(32))
 OWNER_SEED = b"o" * 32
@@ -33,6 +34,7 @@ OBJECTS = [create_hasher("test").digest(9_000_000), b"0123456789", b""]
 MAX_ECHO_BYTES = 8_000_000
 TIMEOUT_MS = 60_000
 NODE_NAMES = ("replica-0", "replica-1", "replica-2")
+ACTIVE_KEYS = {index: derive_key("participant", index).public_key for index in (0, 1)}
 
 
 class Echo(Message, frozen=True):
@@ -153,7 +155,7 @@ async def start_http(
     service = service or EchoService()
     # This limit measures CPU time, so whether a test reaches it would depend on the machine.
     settings.setdefault("max_decoding_ms_per_second", 10**9)
-    server = HttpServer(service, HttpSettings(**settings))
+    server = HttpServer(service, HttpSettings(**settings), RUN_ID, ACTIVE_KEYS.get)
     async with run_server(server, tls_context) as port:
         urls = {"replica-0": f"{'https' if tls_context else 'http'}://127.0.0.1:{port}"}
         async with HttpTransport(urls, trust, **(transport_options or {})) as transport:
@@ -165,6 +167,11 @@ class RawResponse:
     status: int
     headers: dict
     body: bytes
+
+
+def build_credential(participant_index, key_index=None):
+    key = derive_key("participant", participant_index if key_index is None else key_index)
+    return format_credential(RUN_ID, participant_index, key)
 
 
 def build_request(method, target, headers=None, body=None):

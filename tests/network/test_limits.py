@@ -6,6 +6,7 @@ import socket
 import sys
 import weakref
 from contextlib import ExitStack, closing, suppress
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ import uvloop
 
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.fair_share import FairShare
+from roundledger.network.http_mapping import CREDENTIAL_HEADER, MESSAGEPACK_TYPE
 from roundledger.network.http_objects import SEGMENT_BYTES
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.settings import PeerSettings
@@ -35,6 +37,8 @@ from tests.network.support import (
     TIMEOUT_MS,
     Echo,
     EchoService,
+    ItemRead,
+    build_credential,
     build_identity,
     build_peer_contexts,
     build_request,
@@ -252,7 +256,6 @@ def test_upload_bytes(open_connections, caplog):
     assert not caplog.records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each address gets one whole body")
 def test_slow_senders_at_many_addresses_leave_room_for_an_upload(open_connections):
     async def scenario():
         async with start_http(max_upload_bytes=10_000_000) as fixture:
@@ -263,6 +266,79 @@ def test_slow_senders_at_many_addresses_leave_room_for_an_upload(open_connection
             return fixture.get_metric("upload_bytes")
 
     assert uvloop.run(scenario()) < 10_000_000
+
+
+async def upload_beside_slow_senders(open_connections, body_bytes, credential, other_credential):
+    """Return whether the node reads a body while 20 addresses send theirs slowly."""
+
+    def build_head(text):
+        headers = {"Content-Length": len(body), CREDENTIAL_HEADER: text, "Expect": "100-continue"}
+        return build_request("POST", "/echo", headers)
+
+    body = encode(Echo(bytes(body_bytes)))
+    limits = dict.fromkeys(["max_upload_bytes", "max_small_body_bytes"], 10 * len(body))
+    async with start_http(**limits, stall_timeout_ms=TIMEOUT_MS) as fixture:
+        for index in range(20):
+            open_connections(fixture.port, 1, build_head(other_credential), f"127.0.1.{1 + index}")
+        await wait_until(lambda: fixture.get_metric("requests_total") == 20)
+        [client] = open_connections(fixture.port, 1, build_head(credential))
+        await wait_until(lambda: fixture.get_metric("requests_total") == 21)
+        await fixture.call(ECHO, Echo())
+        if not select.select([client], [], [], 0)[0]:
+            return False
+        reader, writer = await asyncio.open_connection(sock=client.dup())
+        with closing(writer):
+            assert (await read_response(reader)).status == 100
+            writer.write(body)
+            return (await read_response(reader, has_body=False)).status == 200
+
+
+@pytest.mark.parametrize("body_bytes", [10_000, 1_000_000])
+@pytest.mark.parametrize(
+    "other_credential",
+    ["", "zz", build_credential(1), build_credential(0, key_index=1), build_credential(9)],
+    ids=["no key", "malformed", "one key", "forged", "inactive"],
+)
+def test_slow_senders_do_not_delay_a_participants_upload(
+    open_connections, body_bytes, other_credential
+):
+    arguments = open_connections, body_bytes, build_credential(0), other_credential
+    assert run_without_stalls(upload_beside_slow_senders(*arguments))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from the others")
+def test_slow_senders_do_not_delay_an_upload_without_a_credential(open_connections):
+    assert run_without_stalls(upload_beside_slow_senders(open_connections, 1_000_000, "", ""))
+
+
+def test_transport_presents_its_credential(open_connections):
+    async def scenario():
+        options, request = {"credential": build_credential(0)}, Echo(bytes(1_000_000))
+        limits = {"max_upload_bytes": 10_000_000, "stall_timeout_ms": 10 * TIMEOUT_MS}
+        async with start_http(transport_options=options, **limits) as fixture:
+            for index in range(20):
+                open_connections(fixture.port, 1, UNFINISHED_UPLOAD, f"127.0.1.{1 + index}")
+            await wait_until(lambda: fixture.get_metric("requests_total") == 20)
+            assert await fixture.call(ECHO, request) == request
+
+    uvloop.run(scenario())
+
+
+def test_slow_readers_at_many_addresses_leave_room_for_a_whole_reply(open_connections, caplog):
+    reply = ItemRead(item_index=1, text="x" * 2_000_000)
+
+    async def scenario():
+        async with start_http(max_download_bytes=32_000_000) as fixture:
+            fixture.service.bind(GET_ITEM, AsyncMock(return_value=reply))
+            request = build_request("GET", "/items/1", {"Accept": MESSAGEPACK_TYPE})
+            for index in range(40):
+                open_connections(fixture.port, 1, request, f"127.0.1.{1 + index}")
+            await wait_until(lambda: fixture.get_metric("requests_total") == 40)
+            assert await fixture.call(GET_ITEM, ItemRead(item_index=1)) == reply
+            assert 28_000_000 < fixture.get_metric("download_bytes") <= 32_000_000
+
+    run_without_stalls(scenario())
+    assert not caplog.records
 
 
 def test_download_bytes(open_connections, caplog):

@@ -52,6 +52,7 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
 from roundledger.protocol.signatures import SigningKey
+from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import (
     has_release_changed,
@@ -157,6 +158,9 @@ async def join_run(
             {},
             invitation.trust,
             run_id=run.run_id,
+            credential=format_credential(
+                run.run_id, invitation.invite.body.participant_index, signing_key
+            ),
             upload_bytes_per_second=limits.upload_bytes_per_second,
             download_bytes_per_second=limits.download_bytes_per_second,
         )

@@ -1,6 +1,7 @@
 """Division of a limited resource among client addresses."""
 
 import asyncio
+import math
 from collections import OrderedDict
 
 
@@ -72,11 +73,14 @@ class FairShare:
 
     def _grant_waiters(self) -> None:
         while self._waiters:
-            address = min(self._waiters, key=lambda address: self._held.get(address, 0))
+            address = min(self._waiters, key=self._rank_waiter)
             granted, amount = next(iter(self._waiters[address].items()))
             if not self.try_acquire(address, amount):
                 return
             self._resolve_waiter(address, granted, True)
+
+    def _rank_waiter(self, address: str) -> float:
+        return self._held.get(address, 0)
 
     def _resolve_waiter(self, address: str, granted: asyncio.Future[bool], result: bool) -> None:
         if granted.done():
@@ -87,6 +91,23 @@ class FairShare:
         del waiters[granted]
         if waiters:
             self._waiters[address] = waiters
+
+
+class BodyShare(FairShare):
+    """Keeps its last quarter for holders whose names start with `KEY_PREFIX`, one grant each."""
+
+    KEY_PREFIX = "participant "
+
+    def is_nearly_full(self) -> bool:
+        return self.used > self._capacity - self._capacity // 4
+
+    def has_capacity(self, address: str) -> bool:
+        is_first_body = address.startswith(self.KEY_PREFIX) and address not in self._held
+        return (is_first_body or not self.is_nearly_full()) and super().has_capacity(address)
+
+    def _rank_waiter(self, address: str) -> float:
+        is_excluded = self.is_nearly_full() and not address.startswith(self.KEY_PREFIX)
+        return math.inf if is_excluded else self._held.get(address, 0)
 
 
 class AddressQuota(FairShare):

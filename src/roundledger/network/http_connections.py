@@ -10,7 +10,7 @@ from http import HTTPStatus
 
 import httptools
 
-from roundledger.network.fair_share import AddressQuota, FairShare
+from roundledger.network.fair_share import AddressQuota, BodyShare, FairShare
 from roundledger.network.http_stream import (
     WRITE_CHUNK_BYTES,
     HttpStream,
@@ -18,6 +18,7 @@ from roundledger.network.http_stream import (
     allocate_buffer,
 )
 from roundledger.network.listener import ConnectionPermit
+from roundledger.network.reply_reserve import ReplyReserve
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
@@ -55,6 +56,7 @@ class TrafficClass:
         self.scheduler = FairScheduler(requests_per_iteration, ADDRESS_MS_PER_ITERATION)
         self.download_share = FairShare(settings.max_download_bytes)
         self.overflow_quota = AddressQuota(OVERFLOW_BYTES_PER_ADDRESS)
+        self.reply_reserve = ReplyReserve(settings.max_download_bytes // 8)
 
 
 class ClientLimits:
@@ -66,10 +68,11 @@ class ClientLimits:
         # By address: those between two requests, the longest idle first.
         self._idle_connections: dict[str, OrderedDict[ClientConnection, None]] = {}
         self.request_share = FairShare(settings.max_requests_per_second)
-        self.upload_share = FairShare(settings.max_upload_bytes)
+        self.upload_share = BodyShare(settings.max_upload_bytes)
         self.round_traffic = TrafficClass(settings, ROUND_REQUESTS_PER_ITERATION)
         self.reader_traffic = TrafficClass(settings, READER_REQUESTS_PER_ITERATION)
-        self.small_body_share = FairShare(settings.max_small_body_bytes)
+        self.small_body_share = BodyShare(settings.max_small_body_bytes)
+        self.small_reply_reserve = ReplyReserve(settings.max_small_body_bytes // 8)
         self.json_share = FairShare(settings.max_json_ms_per_second)
         self.decoding_share = FairShare(settings.max_decoding_ms_per_second)
         self.body_scheduler = FairScheduler(BODY_TURNS_PER_ITERATION, ADDRESS_MS_PER_ITERATION)

@@ -15,6 +15,8 @@ from roundledger.protocol.replies import InvalidRequestError
 MESSAGEPACK_TYPE = "application/vnd.msgpack"
 # The run that a request is meant for, in hexadecimal. It is optional.
 RUN_HEADER = "Roundledger-Run"
+# The result of `format_credential`, on a request with a body. It is optional.
+CREDENTIAL_HEADER = "Roundledger-Credential"
 # The fields of a `RangeRead` that travel in the `Range` header.
 RANGE_FIELDS = ("offset", "max_bytes")
 PATH_PARAMETER = re.compile(r"\{(\w+)\}")

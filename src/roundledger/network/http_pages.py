@@ -76,10 +76,16 @@ def encode_reply(connection: ClientConnection, reply: object) -> Page:
 async def send_page(connection: ClientConnection, page: Page) -> None:
     limits, address, body_bytes = connection.limits, connection.address, len(page.body)
     share, limit_name = connection.traffic_class.download_share, "max_download_bytes"
+    reserve = connection.traffic_class.reply_reserve
     if body_bytes <= SMALL_BODY_BYTES:
         share, limit_name = limits.small_body_share, "max_small_body_bytes"
-    # The page is already in memory, so waiting for room would not bound anything.
+        reserve = limits.small_reply_reserve
     is_counted = body_bytes > BUFFER_BYTES
+    if is_counted and share.is_nearly_full():
+        with reserve.hold_bytes(body_bytes, connection.abort):
+            await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
+        return
+    # The page is already in memory, so waiting for room would not bound anything.
     if is_counted and not share.try_acquire(address, body_bytes):
         raise limits.build_limit_error(address, limit_name)
     try:

@@ -13,6 +13,7 @@ from urllib.parse import parse_qsl, unquote
 
 import msgspec
 
+from roundledger.network.fair_share import BodyShare
 from roundledger.network.http_connections import (
     BUFFER_BYTES,
     DEFAULT_RETRY_AFTER_MS,
@@ -21,7 +22,7 @@ from roundledger.network.http_connections import (
     ClientLimits,
     TrafficClass,
 )
-from roundledger.network.http_mapping import RUN_HEADER, Router, parse_parameters
+from roundledger.network.http_mapping import CREDENTIAL_HEADER, RUN_HEADER, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
 from roundledger.network.listener import Listener
@@ -40,10 +41,12 @@ from roundledger.protocol.replies import (
     WrongNodeError,
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
+from roundledger.protocol.upload_credentials import KeyLookup, find_credential_signer
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
+_CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
 
 _Handler = Callable[[ClientConnection], Awaitable[None]]
 # Takes a request's path and query parameters.
@@ -54,8 +57,15 @@ logger = logging.getLogger(__name__)
 
 class HttpServer:
     def __init__(
-        self, service: Service, settings: HttpSettings, run_id: Digest | None = None
+        self,
+        service: Service,
+        settings: HttpSettings,
+        run_id: Digest | None = None,
+        find_key: KeyLookup = lambda _: None,
     ) -> None:
+        """`find_key` returns the key of a participant whose credential counts."""
+        self._run_id = run_id
+        self._find_key = find_key
         self._service = service
         self._run_id_hex = run_id and run_id.hex()
         self._limits = ClientLimits(settings)
@@ -112,7 +122,9 @@ class HttpServer:
             "roundledger_http_refused_connections_total": self._listener.refused_count,
             "roundledger_http_upload_bytes": limits.upload_share.used,
             "roundledger_http_download_bytes": sum(
-                traffic.download_share.used + traffic.overflow_quota.used
+                traffic.download_share.used
+                + traffic.overflow_quota.used
+                + traffic.reply_reserve.used
                 for traffic in (limits.round_traffic, limits.reader_traffic)
             ),
             **{f"roundledger_http_{name}_total": count for name, count in limits.counters.items()},
@@ -228,8 +240,11 @@ class HttpServer:
         if body_bytes <= SMALL_BODY_BYTES:
             share, limit_name = limits.small_body_share, "max_small_body_bytes"
         is_counted = body_bytes > BUFFER_BYTES
+        holder = connection.address
+        if is_counted and share.is_nearly_full():
+            holder = self._identify_sender(connection)
         if is_counted and not await share.acquire(
-            connection.address, body_bytes, timeout_ms=limits.settings.stall_timeout_ms
+            holder, body_bytes, timeout_ms=limits.settings.stall_timeout_ms
         ):
             raise limits.build_limit_error(connection.address, limit_name)
         try:
@@ -242,8 +257,13 @@ class HttpServer:
             raise InvalidRequestError(str(error)) from error
         finally:
             if is_counted:
-                share.release(connection.address, body_bytes)
+                share.release(holder, body_bytes)
         await send_page(connection, page)
+
+    def _identify_sender(self, connection: ClientConnection) -> str:
+        text = connection.get_header(_CREDENTIAL_HEADER_KEY)
+        index = find_credential_signer(self._run_id, text, self._find_key) if self._run_id else None
+        return connection.address if index is None else f"{BodyShare.KEY_PREFIX}{index}"
 
     async def _read_request(
         self, connection: ClientConnection, body_bytes: int, request_type: type[Any]

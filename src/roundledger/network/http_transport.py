@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Self, cast
 
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_mapping import (
+    CREDENTIAL_HEADER,
     MESSAGEPACK_TYPE,
     RANGE_FIELDS,
     RUN_HEADER,
@@ -64,10 +65,12 @@ class HttpTransport:
         trust: ServerTrust,
         *,
         run_id: Digest | None = None,
+        credential: str | None = None,
         upload_bytes_per_second: float | None = None,
         download_bytes_per_second: float | None = None,
     ) -> None:
         self.run_id = run_id
+        self._credential = credential
         self.node_urls: dict[str, str] = {}
         self._alternative_urls: dict[str, str] = {}
         self._answered_urls: set[str] = set()
@@ -181,6 +184,8 @@ class HttpTransport:
         method, target, headers, body = _build_request(route, request)
         if self.run_id:
             headers[RUN_HEADER] = self.run_id.hex()
+        if self._credential and method == "POST":
+            headers[CREDENTIAL_HEADER] = self._credential
         try:
             async with exchange.timeout:
                 response = await exchange.send_request(

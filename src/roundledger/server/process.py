@@ -12,6 +12,7 @@ import sys
 from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import Any, TypeVar
@@ -28,8 +29,10 @@ from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, RoundledgerError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
@@ -170,11 +173,19 @@ def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Sett
     return replace(settings, max_connections=max_count)
 
 
+def _find_active_key(node: Node, participant_index: ParticipantIndex) -> PublicKey | None:
+    state = node.state
+    is_active = (
+        participant_index in state.active_hosts or participant_index in state.active_auditors
+    )
+    return state.participants[participant_index].public_key if is_active else None
+
+
 def _build_http_server(
     node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks
 ) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
-    server = HttpServer(node.service, settings, context.run.run_id)
+    server = HttpServer(node.service, settings, context.run.run_id, partial(_find_active_key, node))
     checks.count_round_requests = server.count_round_requests
     metrics = MetricsPage(
         context.problems,
