@@ -6,9 +6,12 @@ With those back, every node reported `ledger_forked` and gave the same advice.
 
 **Cause.** The follower stored an anchor from the shorter ledger, while `LedgerGuard` rejected that ledger.
 
-**Fix.** An aggregator without an anchor sets its first one only after all its members have checked the history.
+**Fix.** A node without a stored anchor keeps its first one in memory: an aggregator until all its members have checked the history,
+and a referee until it applies a commit, which needs the aggregators. If the ledger lacks that anchor earlier, the node restarts itself.
 
-**Limit.** A referee stores no rounds, so it cannot know, and still anchors itself to the shorter ledger. That keeps only the referee
-out, and its problem now says to delete its anchor.
+**A first version** set no anchor at all until then, and only on aggregators. A running node then applied one history's entries to the
+other's state, and the referee still stayed out, which stopped finality.
 
-**Test.** `test_aggregators_return_to_the_latest_ledger_after_refusing_a_shorter_one` in `tests/client/test_restores.py`.
+**Cost.** A new referee does not notice a restore that happens before it has seen a commit.
+
+**Test.** `test_followers_return_to_the_latest_ledger_from_a_rejected_one` in `tests/client/test_restores.py`.

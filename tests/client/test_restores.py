@@ -247,7 +247,7 @@ def test_client_of_an_earlier_release_is_refused_after_an_exclusion_and_after_it
     run.cluster.loop.run(run_scenario())
 
 
-def test_aggregators_return_to_the_latest_ledger_after_refusing_a_shorter_one():
+def test_followers_return_to_the_latest_ledger_from_a_rejected_one():
     run = RestorableRun()
     cluster = run.cluster
 
@@ -263,8 +263,7 @@ def test_aggregators_return_to_the_latest_ledger_after_refusing_a_shorter_one():
             cluster.disks[name].restore_image(image)
             cluster.start_node(name)
         await asyncio.sleep(10)
-        assert [name for name in cluster.node_names if not cluster.is_ready(name)] == ["referee-0"]
-        [problem] = cluster.nodes["referee-0"]._problems.list_problems()
-        assert "delete this referee's ledger.anchor" in problem.message
+        assert all(map(cluster.is_ready, cluster.node_names))
+        assert cluster.nodes["referee-0"].state.final_round >= 6
 
     cluster.loop.run(run_scenario())

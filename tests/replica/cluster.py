@@ -17,8 +17,7 @@ from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.follower import LedgerFollower
-from roundledger.server.node import NodeContext, RestartRequestedError
-from roundledger.storage.disk import StorageError
+from roundledger.server.node import NodeContext
 from tests.ledger.script import POLICY, build_cached_run
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import MemoryDisk
@@ -109,25 +108,14 @@ class ReplicaCluster(SimulatedCluster):
         # A replica that raises one of these is killed, and its error is kept by its name.
         self.expected_errors = ()
         self.exit_errors = {}
-        # Those that have raised `RestartRequestedError`.
-        self.restarted_names = []
 
     def serve_node(self, name, node, process):
         async def run_node():
             try:
-                await node.run()
+                await self.run_node(name, node)
             except* self.expected_errors as errors:
                 self.exit_errors[name] = errors
                 self.kill_process(name, loses_power=False)
-            except* RestartRequestedError as errors:
-                self.loop.create_process("supervisor").start(restart_node(errors.exceptions[0]))
-
-        async def restart_node(error):
-            self.kill_process(name, loses_power=False)
-            self.restarted_names.append(name)
-            with suppress(StorageError):
-                await error.repair_disk()
-            self.start_node(name)
 
         self.network.attach(name, node.service, process)
         process.start(run_node())

@@ -28,11 +28,12 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.node import NodeContext
+from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.storage.disk import StorageError
 from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.network import SimulatedNetwork
@@ -75,6 +76,8 @@ class SimulatedCluster:
         self.processes = {}
         self.participants = {}
         self.events = []
+        # The nodes that have raised `RestartRequestedError`.
+        self.restarted_names = []
         self.observer = LedgerObserver(self.run, Reader(self.create_session("observer")))
 
     def create_random(self):
@@ -96,7 +99,26 @@ class SimulatedCluster:
 
     def serve_node(self, name, node, process):
         self.network.attach(name, node.service, process)
-        process.start(node.run())
+        process.start(self.run_node(name, node))
+
+    async def run_node(self, name, node):
+        """Start the node again at its request, as its process would."""
+
+        async def restart_node(error):
+            self.kill_process(name, loses_power=False)
+            self.restarted_names.append(name)
+            if error.repair_disk:
+                with suppress(StorageError):
+                    await error.repair_disk()
+            self.start_node(name)
+
+        try:
+            await node.run()
+        except* RestartRequestedError as errors:
+            error = errors
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
+            self.loop.create_process("supervisor").start(restart_node(error))
 
     def _create_node(self, name):
         role, _, index_text = name.rpartition("-")

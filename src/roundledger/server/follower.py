@@ -23,7 +23,7 @@ from roundledger.protocol.replies import InvalidRequestError, RequestError, Unav
 from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.caching import LruCache
 from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
-from roundledger.server.node import NodeContext
+from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier
 
 # Polls are short, so that they also detect a replica that has stopped answering.
@@ -42,16 +42,6 @@ MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
 MAX_LAG_ENTRIES = 2_000
 RETAINED_DIGEST_COUNT = 8
-_FORK_ADVICE = {
-    NodeRole.AGGREGATOR: (
-        f", or restore this node from the same backup as them. Deleting its {ANCHOR_NAME} "
-        "suffices only if no round has become final since that backup"
-    ),
-    NodeRole.REFEREE: (
-        f". If the aggregators follow this ledger, delete this referee's {ANCHOR_NAME} "
-        "and restart it instead"
-    ),
-}
 
 logger = logging.getLogger(__name__)
 
@@ -67,9 +57,6 @@ class LedgerFollower:
         self.reset_listeners: list[Callable[[], None]] = []
         self.leader_name: str | None = None
         self.leadership_id = 0
-        # While false, no first anchor is set: the node may yet reject this ledger's history.
-        self.has_checked_history = True
-        self._fork_advice = _FORK_ADVICE.get(role, "")
         self._node_name = role.format_name(context.node_index)
         self._transport = CheckedTransport(context.transport)
         self._problems = context.problems
@@ -95,6 +82,13 @@ class LedgerFollower:
         self._calls = AbortableCalls(context.transport)
         self._changes = ChangeNotifier()
         self._barriers: Batcher[None] = Batcher(self._run_barrier)
+
+    def defer_first_anchor(self) -> None:
+        """Store no first anchor until `confirm_ledger`. Call this before `run`."""
+        self._anchor.is_provisional = True
+
+    def confirm_ledger(self) -> None:
+        self._anchor.confirm_ledger()
 
     def get_applied_index(self) -> int:
         return self._applied_index
@@ -215,7 +209,15 @@ class LedgerFollower:
                 name, nodes.FOLLOW_LEDGER, request, timeout_ms=timeout_ms
             )
         except InvalidRequestError as error:
-            advice = f"start the replicas on their latest data directories{self._fork_advice}"
+            if self._anchor.is_provisional:
+                raise RestartRequestedError(
+                    f"it followed an unconfirmed ledger: {error}"
+                ) from error
+            advice = (
+                "start the replicas on their latest data directories, or restore this node from "
+                f"the same backup as them. Deleting its {ANCHOR_NAME} suffices only if no round "
+                "has become final since that backup"
+            )
             self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
             self._is_anchored = False
             # Every replica must see the anchor soon, so that it refuses its clients.
@@ -270,8 +272,7 @@ class LedgerFollower:
             for ledger_listener in self._ledger_listeners:
                 ledger_listener(self.state)
         if reply.state_check and is_intact(reply.state_check):
-            if self.has_checked_history or self._anchor.get_check():
-                self._anchor.advance(reply.state_check)
+            self._anchor.advance(reply.state_check)
             self._compare_state(reply.state_check)
 
     def _hash_state(self) -> None:

@@ -29,6 +29,8 @@ class LedgerAnchor:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._check: StateCheck | None = None
+        # While true, the anchor stays in memory, because the run may yet reject its ledger.
+        self.is_provisional = False
         self._has_changed = asyncio.Event()
 
     def get_check(self) -> StateCheck | None:
@@ -38,6 +40,11 @@ class LedgerAnchor:
         current = self.get_check()
         if current is None or check.log_index > current.log_index:
             self._check = check
+            self._has_changed.set()
+
+    def confirm_ledger(self) -> None:
+        if self.is_provisional:
+            self.is_provisional = False
             self._has_changed.set()
 
     async def load(self) -> None:
@@ -50,12 +57,13 @@ class LedgerAnchor:
             return
         check_encoded_version(ANCHOR_NAME, payload, _AnchorFile)
         self._check = decode(payload, _AnchorFile).check
+        self.is_provisional = False
 
     async def save_changes(self) -> None:
         while True:
             await self._has_changed.wait()
             self._has_changed.clear()
-            if check := self.get_check():
+            if not self.is_provisional and (check := self.get_check()):
                 payload = encode(_AnchorFile(1, check))
                 try:
                     await asyncio.to_thread(write_snapshot, self._disk, ANCHOR_NAME, payload)

@@ -19,7 +19,9 @@ from roundledger.storage.disk import Disk
 class RestartRequestedError(RoundledgerError):
     """The node starts again after `repair_disk`, which runs once all its threads have ended."""
 
-    def __init__(self, cause: str, repair_disk: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    def __init__(
+        self, cause: str, repair_disk: Callable[[], Coroutine[Any, Any, None]] | None = None
+    ) -> None:
         super().__init__(cause)
         self.repair_disk = repair_disk
 

@@ -89,7 +89,8 @@ def run_node(
             _raise_setup_error(error)
             for member in _iterate_errors(error):
                 if isinstance(member, RestartRequestedError):
-                    uvloop.run(member.repair_disk())
+                    if member.repair_disk:
+                        uvloop.run(member.repair_disk())
                     _restart_stalled_node(str(member))
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")

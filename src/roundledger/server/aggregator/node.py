@@ -63,7 +63,7 @@ class Aggregator:
         self._settings = settings
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
-        ledger.has_checked_history = False
+        ledger.defer_first_anchor()
         self._dataset = DatasetService(context, settings, ledger, dataset)
         stripe_indexes = [
             index
@@ -154,7 +154,7 @@ class Aggregator:
                 await self._spool.recover()
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
-                self.ledger.has_checked_history = True
+                self.ledger.confirm_ledger()
                 await self._shared.detector.recover()
                 await self._shared.space.measure_disk()
                 return

@@ -9,11 +9,13 @@ from functools import partial
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.reference import ReferenceMismatchError
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.entries import Commit
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
@@ -73,6 +75,8 @@ class Referee:
         self._job_event = asyncio.Event()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
+        follower.defer_first_anchor()
+        follower.entry_listeners.append(self._confirm_ledger_at_commit)
         self.service = Service(
             lambda: self._follower.state.position, self._follower.get_applied_index
         )
@@ -96,6 +100,11 @@ class Referee:
     def _compute_standby_delay_ms(self) -> int:
         """A referee that the owner has removed delays nobody."""
         return self._standby_step_ms * len(self._node_urls.keys() & self._preceding_names)
+
+    def _confirm_ledger_at_commit(self, outcome: Outcome) -> None:
+        """Only the aggregators can judge a ledger's history, and a commit needs their consent."""
+        if isinstance(outcome.command, Commit):
+            self._follower.confirm_ledger()
 
     def is_ready(self) -> bool:
         return self._follower.is_current
