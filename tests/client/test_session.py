@@ -9,7 +9,7 @@ import pytest
 from roundledger.client.session import Session
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import GET_STATUS, READ_ENTRIES, EntriesRead
-from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
+from roundledger.protocol.api.stripes import GET_DELTA, GET_SUM, GET_UPDATES, ObjectRead
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
@@ -196,6 +196,36 @@ def test_immutable_object_is_missing_only_after_every_node_was_asked(loop, trans
     with pytest.raises(NotFoundError):
         loop.run_until_complete(session.call(NAMES, GET_DELTA, ObjectRead(0, 1, bytes(32))))
     assert transport.called_names == NAMES
+
+
+def test_silent_node_costs_one_stall_timeout_for_many_missing_objects(loop, transport, session):
+    def read_object():
+        return loop.run_until_complete(session.call(NAMES, GET_DELTA, ObjectRead(0, 1, bytes(32))))
+
+    session.retry_timeout_ms, transport.latencies_ms["c"] = 15_000, SILENT_MS
+    transport.errors = dict.fromkeys("abde", NotFoundError("missing"))
+    for _ in range(5):
+        with pytest.raises(NotFoundError):
+            read_object()
+    assert loop.time() < 20
+    for latency_ms in (
+        1,
+        10_000,
+    ):  # Once it has answered, it may be the slow holder of the only copy.
+        transport.latencies_ms["c"] = latency_ms
+        read_object()
+
+
+@pytest.mark.parametrize("endpoint", [GET_SUM, GET_UPDATES])
+@pytest.mark.parametrize(("names", "expected"), [("ab", UnavailableError), ("abc", NotFoundError)])
+def test_minority_cannot_declare_a_round_pruned(
+    loop, transport, session, endpoint, names, expected
+):
+    session.retry_timeout_ms = 15_000
+    transport.errors = dict.fromkeys(NAMES, UnavailableError("the archive is down"))
+    transport.errors |= dict.fromkeys(names, NotFoundError("missing"))
+    with pytest.raises(expected):
+        loop.run_until_complete(session.call(NAMES, endpoint, ObjectRead(0, 1, bytes(32))))
 
 
 def test_requests_carry_the_highest_log_index_seen(loop, transport, session):

@@ -20,7 +20,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.dataset_shards import write_shards
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
-from tests.network.support import run_without_stalls
+from tests.network.support import run_without_stalls, wait_until
 
 SHARDS = ShardSpec(chunks_per_shard=4)
 INDEXES = [0, 1, 2]
@@ -170,6 +170,54 @@ def test_run_continues_whose_only_source_redirects(tmp_path, spec):
         async with serve_mirror(tmp_path, redirect_request) as (server, _):
             downloader = create_downloader(server.make_url("/other"), spec)
             await downloader.fill_chunks(PartialDataset(spec), INDEXES)
+
+    run_without_stalls(scenario())
+
+
+def create_flaky_handler(directory):
+    statuses = [503]
+
+    async def fail_once(request):
+        path = directory / request.match_info["name"]
+        return web.Response(status=statuses.pop()) if statuses else web.FileResponse(path)
+
+    return fail_once
+
+
+def test_mirror_is_tried_again_in_the_next_round_while_an_aggregator_is_silent(tmp_path, spec):
+    unasked_names = {"aggregator-0", "aggregator-1", "aggregator-2"}
+
+    async def call_aggregator(node_name, *_, **options):
+        unasked_names.discard(node_name)
+        if node_name == "aggregator-2":
+            await asyncio.Event().wait()
+        raise NotFoundError("absent here")
+
+    async def scenario():
+        async with serve_mirror(tmp_path, create_flaky_handler(tmp_path)) as (server, _):
+            downloader = create_downloader(server.make_url("/other"), spec)
+            downloader.manifest.aggregator_count, dataset = 3, PartialDataset(spec)
+            downloader.session.transport.call = call_aggregator
+            task = asyncio.create_task(downloader.fill_chunks(dataset, [0]))
+            await wait_until(lambda: not unasked_names)
+            task.cancel()
+            await asyncio.wait([task])
+            await asyncio.wait_for(downloader.fill_chunks(dataset, [0]), 10)
+
+    run_without_stalls(scenario())
+
+
+def test_success_of_a_parallel_read_does_not_hide_an_outage(tmp_path, spec):
+    async def scenario():
+        async def call_aggregator(*_, **options):
+            downloader._mirror.cancel_retry_delay()
+            await downloader.fill_chunks(PartialDataset(spec), [1])
+            raise NotFoundError("absent here")
+
+        async with serve_mirror(tmp_path, create_flaky_handler(tmp_path)) as (server, _):
+            downloader = create_downloader(server.make_url("/other"), spec)
+            downloader.session.transport.call = call_aggregator
+            await downloader.fill_chunks(PartialDataset(spec), [0])
 
     run_without_stalls(scenario())
 

@@ -6,7 +6,7 @@ attempt is never aborted in favour of a new one: under overload, that would disc
 
 import asyncio
 import math
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Sequence
 from random import Random
 from statistics import median_low
@@ -15,6 +15,7 @@ from typing import Any, Generic, cast
 from msgspec import Struct, structs
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import (
     InProgressError,
@@ -28,6 +29,9 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, prog
 DEFAULT_MIN_HEDGE_MS = 1_000
 # An attempt fails after this long without progress, beyond the request's own `wait_ms`.
 STALL_TIMEOUT_MS = 20_000
+# For this long after such a stall, a node gets less time to serve an object that others lack.
+STALL_MEMORY_MS = 60_000
+STALLED_NODE_TIMEOUT_MS = 1_000
 MIN_BACKOFF_MS = 20
 MAX_BACKOFF_MS = 2_000
 # The backoff is this fraction of the time since the call's first failure.
@@ -47,6 +51,8 @@ MAX_BUFFERED_CHUNKS = 8
 MAX_FAILED_PREPARATIONS = 2
 # One replica may hold a wrong value, so what a client cannot undo rests on this many.
 WITNESS_COUNT = 2
+# `export` records these objects as pruned, so half of a group must lack one before it is missing.
+_EXPORT_ENDPOINT_NAMES = (GET_SUM.name, GET_UPDATES.name)
 
 
 class Session:
@@ -81,6 +87,9 @@ class Session:
         self.pause_count = 0
         # Called with each failed attempt that will be retried.
         self.on_retry: Callable[[Exception], None] | None = None
+        # By endpoint name: the replies of nodes that lack an immutable object.
+        self.not_found_counts: Counter[str] = Counter()
+        self.stalled_until_ms: dict[str, float] = {}
         self._affinity = random.getrandbits(32) if affinity is None else affinity
         self._replica_rotation = _compute_replica_rotation(self._affinity, len(replica_names) or 1)
         self._suspect_until_ms: dict[str, float] = {}
@@ -176,6 +185,7 @@ class Session:
 
     def record_success(self, node_name: str, endpoint_name: str, latency_ms: float | None) -> None:
         self._suspect_until_ms.pop(node_name, None)
+        self.stalled_until_ms.pop(node_name, None)
         if latency_ms is not None:
             self._latencies_ms[endpoint_name].append(latency_ms)
 
@@ -251,6 +261,8 @@ class _Call(Generic[RequestT, ReplyT]):
         self._preparing_names: set[str] = set()
         self._failed_preparations: list[str] = []
         self._not_found_error: NotFoundError | None = None
+        is_exported = endpoint.name in _EXPORT_ENDPOINT_NAMES
+        self._needed_not_found_count = math.ceil(len(node_names) / 2) if is_exported else 1
         # Since this time, a reply has been due and no byte of the call has moved.
         self._silence_start_ms: float = self._wait_end_ms
         self._stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
@@ -339,6 +351,8 @@ class _Call(Generic[RequestT, ReplyT]):
                 now_ms, due_ms = get_monotonic_ms(), max(start_ms, self._silence_start_ms)
                 if now_ms > due_ms + self._stall_timeout_ms + MAX_TIMER_DELAY_MS:
                     self._silence_start_ms = now_ms  # This process was paused, not the node.
+                elif now_ms > due_ms + self._stall_timeout_ms - MAX_PROMPT_TIMER_DELAY_MS:
+                    self._session.stalled_until_ms[node_name] = now_ms + STALL_MEMORY_MS
                 self._finish_failed_attempt(node_name, error)
             return
         if not self._outcome.done():
@@ -394,8 +408,13 @@ class _Call(Generic[RequestT, ReplyT]):
             changes["wait_ms"] = wait_ms
         if changes:
             request = cast(RequestT, structs.replace(cast(Struct, request), **changes))
+        timeout_ms = wait_ms + self._stall_timeout_ms
+        if self._not_found_error and get_monotonic_ms() < session.stalled_until_ms.get(
+            node_name, 0
+        ):
+            timeout_ms = min(timeout_ms, STALLED_NODE_TIMEOUT_MS)
         reply = await self._transport.call(
-            node_name, self._endpoint, request, timeout_ms=wait_ms + self._stall_timeout_ms
+            node_name, self._endpoint, request, timeout_ms=timeout_ms
         )
         if self._verify_reply:
             self._verify_reply(reply)
@@ -421,6 +440,8 @@ class _Call(Generic[RequestT, ReplyT]):
         elif isinstance(error, NotFoundError) and route and route.immutable:
             # Another member of the group may hold the object.
             self._not_found_error = error
+            self._needed_not_found_count -= 1
+            self._session.not_found_counts[self._endpoint.name] += 1
             self._next_attempt_ms = get_monotonic_ms()
         elif isinstance(error, UnavailableError | VerificationError):
             self._schedule_retry(node_name, error)
@@ -428,7 +449,11 @@ class _Call(Generic[RequestT, ReplyT]):
             if isinstance(error, RequestError):
                 self._session.observe_position(error.position)
             raise error
-        if self._not_found_error and not self._nodes_without_failure:
+        self._raise_if_missing()
+
+    def _raise_if_missing(self) -> None:
+        is_decided = self._needed_not_found_count <= 0 and not self._nodes_without_failure
+        if self._not_found_error and is_decided:
             raise self._not_found_error
 
     def _continue_waiting(self, node_name: str, error: InProgressError) -> None:
@@ -443,6 +468,7 @@ class _Call(Generic[RequestT, ReplyT]):
     def _schedule_retry(self, node_name: str, error: Exception) -> None:
         session, now_ms = self._session, get_monotonic_ms()
         session.suspect_node(node_name)
+        self._raise_if_missing()
         silence_ms = now_ms - self._silence_start_ms
         if not self._nodes_without_failure and 0 < (session.retry_timeout_ms or 0) <= silence_ms:
             raise self._build_timeout_error(silence_ms, error) from error

@@ -57,6 +57,7 @@ class ShardMirror:
                     self._read_records(session, dataset, indexes) for _ in range(MAX_PARALLEL_READS)
                 )
             self.outage = self.refusal = None
+            self.cancel_retry_delay()
         except (ConfigurationError, UnavailableError, VerificationError, ValueError) as error:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
             self.outage = error if isinstance(error, UnavailableError) else None

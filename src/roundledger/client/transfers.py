@@ -167,23 +167,36 @@ class Downloader:
         timeout_ms = self.session.retry_timeout_ms
         timeout_ms = STALL_TIMEOUT_MS if timeout_ms is None else timeout_ms
         progress_ms, failed_count = 0, 0
+        not_found_counts, endpoint_name = (
+            self.session.not_found_counts,
+            stripes.GET_DATASET_CHUNK.name,
+        )
         while indexes := [index for index in indexes if not dataset.has_chunk(index)]:
+            outage = refusal = None
             if mirror:
                 indexes = await mirror.add_chunks(dataset, indexes)
+                outage, refusal = mirror.outage, mirror.refusal  # A parallel read may reset them.
+            not_found_count = not_found_counts[endpoint_name]
             try:
                 await self._fetch_chunks(dataset, indexes)
                 return
+            except asyncio.CancelledError:
+                # Every round may end before a silent aggregator's timeout lets `not_found` through.
+                is_refused = not_found_counts[endpoint_name] > not_found_count
+                if mirror and is_refused and not any(map(dataset.has_chunk, indexes)):
+                    mirror.cancel_retry_delay()
+                raise
             except NotFoundError as error:
                 if mirror:
                     mirror.cancel_retry_delay()
-                if mirror and mirror.refusal:
-                    error.args = (f"{error}, and the dataset mirror fails: {mirror.refusal}",)
-                if not (mirror and mirror.outage):
+                if refusal:
+                    error.args = (f"{error}, and the dataset mirror fails: {refusal}",)
+                if not outage:
                     raise
                 if len(indexes) != failed_count:
                     progress_ms, failed_count = get_monotonic_ms(), len(indexes)
                 if (elapsed_ms := get_monotonic_ms() - progress_ms) >= timeout_ms:
-                    raise UnavailableError(f"the dataset mirror fails: {mirror.outage}") from error
+                    raise UnavailableError(f"the dataset mirror fails: {outage}") from error
             backoff_ms = min(MAX_BACKOFF_MS, max(MIN_BACKOFF_MS, elapsed_ms * BACKOFF_FRACTION))
             await asyncio.sleep(backoff_ms / 1000)
 
