@@ -8,7 +8,7 @@ from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ByteRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export, sum_update_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
@@ -124,3 +124,22 @@ def test_missing_sum_is_named(colluded_run, tmp_path):
     path.unlink()
     with pytest.raises(VerificationError, match=path.name):
         replay_export(tmp_path)
+
+
+def test_outage_of_the_archive_is_not_exported_as_a_missing_sum(colluded_run, tmp_path):
+    async def run_export(session, run):
+        call_node, session.retry_timeout_ms = session.transport.call, 2000
+
+        async def call_during_outage(node_name, endpoint, request, *, timeout_ms):
+            if endpoint not in (GET_UPDATES, GET_SUM):
+                return await call_node(node_name, endpoint, request, timeout_ms=timeout_ms)
+            has_pruned = node_name != run.manifest.list_group_names(request.stripe_index)[0]
+            if has_pruned == (endpoint is GET_UPDATES):
+                raise NotFoundError("this member has the other object")
+            raise UnavailableError("the archive does not answer")
+
+        session.transport.call = call_during_outage
+        await export_run(session, run, tmp_path)
+
+    with pytest.raises(UnavailableError):
+        colluded_run.query_cluster(run_export)

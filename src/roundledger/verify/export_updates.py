@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from itertools import islice, product
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -22,8 +23,8 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.protocol.replies import NotFoundError
-from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import (
@@ -59,6 +60,30 @@ def _check_replaceable(path: Path) -> None:
             f"{path} is not this run's file, and `export` replaces nothing through a symbolic "
             "link; if it is only damaged, delete it and repeat the command"
         )
+
+
+@dataclass(frozen=True)
+class _SumTransport:
+    """A member that has not pruned a round has no sum, although the other members may have one."""
+
+    transport: Transport
+    updates_probe: UpdatesRead
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        try:
+            return await self.transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+        except NotFoundError as error:
+            await self.transport.call(
+                node_name, GET_UPDATES, self.updates_probe, timeout_ms=timeout_ms
+            )
+            raise UnavailableError(f"{node_name} has not pruned the round yet") from error
 
 
 class UpdateExporter:
@@ -107,9 +132,17 @@ class UpdateExporter:
             return await asyncio.to_thread(write_file, path, stripe_sum.to_buffer())
         names = self._manifest.list_group_names(stripe_index)
         request = ObjectRead(stripe_index, round_number, commit.results[stripe_index].aggregate)
+        transport = _SumTransport(
+            self._session.transport,
+            UpdatesRead(stripe_index, round_number, request.digest, commit.seal_index, max_bytes=1),
+        )
         for rotation in self._list_rotations(commit, stripe_index):
             probe = await self._session.call(
-                names, GET_SUM, replace(request, max_bytes=1), rotation=rotation
+                names,
+                GET_SUM,
+                replace(request, max_bytes=1),
+                rotation=rotation,
+                transport=transport,
             )
             total_bytes = min(probe.total_bytes, get_max_sum_bytes(recipe, stripe_index))
             with suppress(VerificationError), replace_file(path) as target:
