@@ -20,6 +20,4 @@ It was served permuted, and replacements copied it. The hash of the index covers
 A first record or a label in each would change the layout, so a crash between a repair's rename and its new index would lose the file. A check of the sum in the
 scrubber would come days late in a long run, and hold 4 bytes per parameter in memory all the time.
 
-**Limit.** Files of release 0.2.0 have no such record. `export` checks their updates against the headers.
-
 **Cost.** One more small read per range. **Test.** `tests/aggregator/test_swapped_files.py`.

@@ -358,3 +358,24 @@ async def test_a_loss_is_found_although_the_store_refuses_most_writes():
     archive.write_object = accept_every_fourth_write
     await asyncio.sleep(90)
     assert not keys
+
+
+@pytest.mark.parametrize("has_referee", [False, True])
+@run_simulated
+async def test_a_waiting_repair_does_not_download_the_intact_blocks_again(monkeypatch, has_referee):
+    reduce_block_size(monkeypatch, 200)
+    cluster = await Cluster(24, stripe_groups=((0,),), archive=create_archive()).start()
+    refuse_reexecutions(cluster, {0, 1})
+    if not has_referee:
+        cluster.block_referee()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    [key] = [key for key in cluster.archive.objects if key.endswith("/000000")]
+    block = cluster.archive.objects.pop(key)
+    await asyncio.sleep(40)
+    cluster.archive.read_keys.clear()
+    await asyncio.sleep(60)
+    assert sum(key.endswith("/000004") for key in cluster.archive.read_keys) == 0
+    cluster.archive.objects[key] = block
+    await asyncio.sleep(20)
+    assert not cluster.list_problems(0)

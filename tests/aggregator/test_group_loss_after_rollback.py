@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.harness.behaviors import Equivocate
+from roundledger.harness.behaviors import Equivocate, FalsifyCommitment, RandomizeUpdate
 from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.manifest import PolicyV2, Rederivation
@@ -138,5 +138,46 @@ def test_a_struck_update_on_an_irreproducible_base_does_not_stop_finality():
         async with asyncio.timeout(90):
             await wait_for_completion(cluster)
         assert cluster.nodes["aggregator-0"].members[0].store.irreproducible_digests
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("forgery_type", [FalsifyCommitment, RandomizeUpdate])
+def test_a_false_struck_header_is_irreproducible_only_if_its_update_is(forgery_type, is_final):
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(),
+        policy_type=PolicyV2,
+        start_host_count=HOST_COUNT + 1,
+        last_round=2,
+        window_ms=10 * ROUND_MS,
+    )
+
+    def has_checked_strike(state):
+        return state.epoch and any(item.finding for item in state.rounds[2].struck.values())
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(HOST_COUNT):
+            cluster.start_participant(index)
+        cluster.start_participant(HOST_COUNT, behaviors=[forgery_type(first_round=2)])
+        state = await cluster.wait_for_state(has_checked_strike)
+        [header] = (item.header for item in state.rounds[2].struck.values())
+        if is_final:
+            await wait_for_completion(cluster)
+        for name in (*cluster.run.manifest.list_group_names(0), "referee-0"):
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+            cluster.start_node(name)
+        async with asyncio.timeout(90):
+            await wait_for_completion(cluster)
+        await asyncio.sleep(10)
+        member = cluster.nodes["aggregator-0"].members[0]
+        assert not member.count_incomplete_rounds()
+        if forgery_type is RandomizeUpdate:
+            assert header.update_digest in member.store.irreproducible_digests
+        else:
+            await member.store.read_struck(2, header.update_digest)
 
     cluster.loop.run(run_scenario())

@@ -19,13 +19,11 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
-from roundledger.server.aggregator.repair import compaction
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.dataset import count_chunks, hash_chunk
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_equivocation import CHEATER, send_future_headers
-from tests.aggregator.test_swapped_files import swap_files
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,
@@ -144,15 +142,3 @@ def test_a_lost_group_rebuilds_a_round_that_read_removed_data():
         )
 
     cluster.loop.run(run_scenario())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.2.0 wrote no trailer")
-@run_simulated
-async def test_swapped_files_of_an_earlier_release_are_repaired(monkeypatch):
-    monkeypatch.setattr(compaction, "build_trailer", lambda _: b"")
-    cluster = await Cluster().start()
-    await cluster.run_rounds(2, is_finalized=True)
-    await cluster.wait_for_history()
-    swap_files(cluster, "compacted")
-    await asyncio.sleep(60)
-    await cluster.check_updates(0, 1)

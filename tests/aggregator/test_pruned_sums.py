@@ -205,3 +205,27 @@ async def test_a_sum_that_is_missing_at_a_start_is_copied_without_a_scrubber():
     cluster.restart_nodes()
     await asyncio.sleep(5)
     assert cluster.list_files(0, name)
+
+
+@run_simulated
+async def test_a_round_that_is_restored_during_another_pruning_is_pruned_again():
+    cluster = await Cluster(HOST_COUNT, stripe_groups=((0,),), retention_rounds=1).start()
+    await run_verified_rounds(cluster, 2)
+    await asyncio.sleep(5)
+    store, is_released = cluster.nodes[0].members[0].store, asyncio.Event()
+    call_replica = store.ledger.call_replica
+
+    async def delay_certificate(endpoint, request):
+        if endpoint is GET_CERTIFICATE:
+            await is_released.wait()
+        return await call_replica(endpoint, request)
+
+    store.ledger.call_replica = delay_certificate
+    await run_verified_rounds(cluster, 1)
+    await asyncio.sleep(1)
+    cluster.disks[0].delete_file(*cluster.list_files(0, "0000000001.sum"))
+    await asyncio.sleep(30)
+    await cluster.check_updates(0, 1)
+    is_released.set()
+    await asyncio.sleep(30)
+    assert cluster.count_local_rounds(0) == 1

@@ -6,8 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
+from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.verified import verify_update
+from roundledger.storage.framing import HEADER_BYTES
+from roundledger.storage.segment import SegmentFile
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 
@@ -51,8 +54,9 @@ async def test_swapped_sums_are_not_served_but_repaired():
     assert await cluster.call(0, GET_SUM, request) == await cluster.call(1, GET_SUM, request)
 
 
+@pytest.mark.parametrize("has_trailers", [True, False])
 @run_simulated
-async def test_a_peers_upload_segment_in_another_order_is_not_served():
+async def test_a_peers_upload_segment_in_another_order_is_not_served(has_trailers):
     cluster = await Cluster(2, archive=create_archive(), archive_durability_ms=10**6).start()
     cluster.replica.open_round()
     uploads = [cluster.build_uploads(host_index)[0] for host_index in (0, 1)]
@@ -62,6 +66,8 @@ async def test_a_peers_upload_segment_in_another_order_is_not_served():
             await store.store_updates([verify_update(store.stripe, item.header, (), item.payload)])
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.wait_for_history()
+    if not has_trailers:
+        remove_trailers(cluster)
     [name] = cluster.list_files(0, "0000000001.uploads")
     cluster.disks[0].delete_file(name)
     file = cluster.disks[0].open_file(name, create=True)
@@ -71,3 +77,49 @@ async def test_a_peers_upload_segment_in_another_order_is_not_served():
         await cluster.check_updates(0, 1)
     await asyncio.sleep(20)
     await cluster.check_updates(0, 1)
+
+
+def remove_trailers(cluster):
+    """Leave the update files as release 0.2.0 wrote them."""
+    for index in cluster.indexes:
+        for name in cluster.list_files(index, "/final/"):
+            if name.endswith((".uploads", ".compacted")):
+                with SegmentFile(cluster.disks[index], name) as segment:
+                    segment.truncate(segment.get_size() - HEADER_BYTES - DIGEST_BYTES)
+
+
+async def start_without_trailers(**settings):
+    cluster = await Cluster(**settings).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_for_history()
+    remove_trailers(cluster)
+    return cluster
+
+
+@run_simulated
+async def test_swapped_files_of_an_earlier_release_are_not_served_but_repaired():
+    cluster = await start_without_trailers()
+    swap_files(cluster, "compacted")
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
+    await asyncio.sleep(60)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_a_verified_file_of_an_earlier_release_gets_its_trailer():
+    cluster = await start_without_trailers()
+    await cluster.check_all_rounds(0)
+    swap_files(cluster, "compacted")
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_the_only_copies_are_served_again_after_they_are_swapped_back():
+    cluster = await start_without_trailers(stripe_groups=((0,),))
+    cluster.block_referee()
+    for _ in range(2):
+        swap_files(cluster, "compacted")
+        await asyncio.sleep(20)
+    await cluster.check_all_rounds(0)

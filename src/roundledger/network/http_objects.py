@@ -12,7 +12,12 @@ from roundledger.network.http_pages import encode_reply
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
-from roundledger.protocol.replies import ErrorReply, InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import (
+    ErrorReply,
+    InProgressError,
+    InvalidRequestError,
+    UnavailableError,
+)
 
 # The most that one reader keeps in memory, however large the object is.
 SEGMENT_BYTES = 4 * MEBIBYTE
@@ -61,7 +66,12 @@ class ObjectReply:
         if requested_range := await self._parse_range():
             self._is_partial, (self._start, self._stop) = True, requested_range
         while self._start < self._stop:
-            await self._send_next_segment()
+            try:
+                await self._send_next_segment()
+            except InProgressError:
+                # The reader has waited already. Within a body, an error would end the connection.
+                if not self._connection.has_sent_head:
+                    raise
 
     def _select_share(self) -> tuple[FairShare, int]:
         """Return the limit against which the next segment counts, and its maximum size."""

@@ -125,6 +125,8 @@ class ReexecuteRequest(CheckedMessage, frozen=True):
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
     stripe_index: Unsigned
+    # The ledger has a finding for the header, so a mismatch needs no verdict.
+    is_settled: bool = False
 
 
 class ReexecuteReply(Reply, frozen=True):

@@ -220,9 +220,8 @@ class Referee:
         execution = self._repaired_executions.get(header)
         if execution is None or _build_update_tree(execution).root != header.update_digest:
             execution = await self._repairs.compute(header, partial(self._execute_repair, request))
-            if execution.compute_result(self._run.run_id, header.slot) != get_claimed_result(
-                header
-            ):
+            result = execution.compute_result(self._run.run_id, header.slot)
+            if result != get_claimed_result(header) and not request.is_settled:
                 self._suspect_cases[Case(request.header, request.stripe_weights)] = None
                 self._job_event.set()
             # The update can be correct under a false trace commitment, and its round needs it.

@@ -13,7 +13,7 @@ from roundledger.protocol.api.browsing import LIST_ROUND_SLOTS, RoundSlotsRead
 from roundledger.protocol.api.reads import GET_ROUND, RoundRead, RoundReply
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.history import CommittedRound, Finding, StruckContribution
+from roundledger.protocol.history import CommittedRound, StruckContribution
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
@@ -92,12 +92,9 @@ class AbandonedCommitRepairer:
             return
         if item.finding is None:
             raise UnavailableError(f"the referee has yet to check update {digest.hex()}")
-        is_reproducible = item.finding is Finding.CORRECT and not store.has_lost_base(
-            header.body.slot
-        )
-        if is_reproducible and (weights := await self._find_base_weights(header)):
-            await self._restorer.reexecute_share([header], weights)
-        else:
+        may_reproduce = self._restorer.may_reproduce(header, item.finding)
+        weights = await self._find_base_weights(header) if may_reproduce else None
+        if not (weights and await self._restorer.reexecute_struck(header, item.finding, weights)):
             self._abandon_part(number, digest)
 
     async def _find_base_weights(self, header: SignedHeader) -> tuple[Digest, ...] | None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from itertools import groupby
 
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
@@ -59,6 +59,19 @@ async def write_compacted(
         # A partial file would keep a full disk full.
         await asyncio.to_thread(store.disk.delete_file, name)
         raise
+
+
+async def require_updates(
+    store: StripeStore, peers: PeerGroup, commit: StripeCommit, update_indexes: list[int]
+) -> None:
+    """Raise `LostUpdatesError` while these cannot be restored, without reading the others."""
+    lost_indexes = await _Compaction(store, peers, commit, 0).list_lost(update_indexes)
+    if len(lost_indexes) == 1:
+        async with aclosing(iterate_parities(store, peers, commit.round_number)) as parities:
+            if await anext(parities, None):
+                return
+    if lost_indexes:
+        raise LostUpdatesError(lost_indexes)
 
 
 async def collect_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> StripeSum:
@@ -124,6 +137,16 @@ class _Compaction:
         add_payloads = self._store.stripe.add_unverified_payloads
         await self._process_batches(lambda payloads: add_payloads(self._sum, b"".join(payloads)))
         return self._sum
+
+    async def list_lost(self, update_indexes: list[int]) -> list[int]:
+        lost_indexes = set(update_indexes)
+        for batch in self._store.stripe.split_batches(range(self._commit.update_count)):
+            for is_lost, group in groupby(batch, lost_indexes.__contains__):
+                if is_lost:
+                    lost_indexes.difference_update(await self._obtain_payloads(list(group)))
+        if lost_indexes and self._outage:
+            raise self._outage
+        return sorted(lost_indexes)
 
     async def _process_batches(self, add_batch: Callable[[list[memoryview]], None]) -> None:
         """`add_batch` runs on a thread, and adds the payloads to the sum."""

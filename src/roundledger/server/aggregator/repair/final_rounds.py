@@ -20,7 +20,11 @@ from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.backups import restore_backup
-from roundledger.server.aggregator.repair.compaction import LostUpdatesError, write_compacted
+from roundledger.server.aggregator.repair.compaction import (
+    LostUpdatesError,
+    require_updates,
+    write_compacted,
+)
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
@@ -193,6 +197,10 @@ class HistoryKeeper:
         await history.delete_other_copies(index)
         if store.archive and index.location in LOCAL_LOCATIONS:
             store.unarchived_rounds.add(round_number)
+        retention_rounds = store.stripe.settings.retention_rounds
+        final_round = store.ledger.require_final_round()
+        if retention_rounds and round_number <= final_round - retention_rounds:
+            store.pruning_candidates.add(round_number)
 
     async def _find_reusable_extents(self, round_number: int) -> list[tuple[Digest, Extent]]:
         """Return the updates' extents, if the upload segment is complete and needs no rewrite."""
@@ -224,6 +232,9 @@ class HistoryKeeper:
         ):
             return await write_sum(store, commit, stripe_sum)
         try:
+            failure = self.failures.get(commit.round_number)
+            if store.archive and failure and isinstance(failure.error, LostUpdatesError):
+                await require_updates(store, peers, commit, failure.error.update_indexes)
             extents = await write_compacted(store, peers, commit, temporary_name)
         except LostUpdatesError:
             if not is_pruned and (stripe_sum := await find_sum(store, peers, commit)):

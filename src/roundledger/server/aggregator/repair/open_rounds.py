@@ -106,14 +106,13 @@ class OpenRoundRepairer:
             # Peers also lack the updates of a round that they know to be final.
             await ledger.synchronize()
         if missing := [item for item in missing if ledger.state.find_contribution(item.body)]:
-            await self._reexecute_updates(missing)
+            await self._restorer.reexecute_share(missing, self._require_base_weights(missing[0]))
 
-    async def _reexecute_updates(self, headers: list[SignedHeader]) -> None:
-        header = headers[0].body
+    def _require_base_weights(self, signed_header: SignedHeader) -> tuple[Digest, ...]:
+        header = signed_header.body
         if header.slot.round_number > self._deriver.get_derived_round() + 1:
             raise UnavailableError("its re-execution needs the weights of the round before it")
-        stripe_weights = self._store.ledger.state.get_stripe_weights(header)
-        await self._restorer.reexecute_share(headers, stripe_weights)
+        return self._store.ledger.state.get_stripe_weights(header)
 
     def _list_missing_struck(self, round_: Round) -> list[tuple[SignedHeader, Finding | None]]:
         return [
@@ -132,11 +131,12 @@ class OpenRoundRepairer:
             is_lost = await self._restorer.copy_batch(round_.round_number, [header])
             if not (is_lost and finding and round_.round_number in store.ledger.state.rounds):
                 continue
-            if finding is Finding.CORRECT and not store.has_lost_base(header.body.slot):
-                await self._reexecute_updates([header])
-            else:
-                store.irreproducible_digests.add(header.body.update_digest)
-                store.changes.notify()
+            if self._restorer.may_reproduce(header, finding):
+                weights = self._require_base_weights(header)
+                if await self._restorer.reexecute_struck(header, finding, weights):
+                    continue
+            store.irreproducible_digests.add(header.body.update_digest)
+            store.changes.notify()
 
     async def _repair_deltas(self, round_: Round, log_index: int) -> None:
         stripe_index, number = self._store.stripe.index, round_.round_number

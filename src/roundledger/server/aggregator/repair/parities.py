@@ -5,7 +5,7 @@ the round's other updates give its bytes. See journal/archived-round-parities.md
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 
 import numpy as np
@@ -56,7 +56,7 @@ async def fetch_copy(
 
 async def iterate_parities(
     store: StripeStore, peers: PeerGroup, round_number: int
-) -> AsyncIterator[Buffer]:
+) -> AsyncGenerator[Buffer, None]:
     """Yield each member's copy. Only the round's sum shows whether one is right."""
     if own_parity := await store.history.find_parity(round_number):
         yield own_parity

@@ -25,19 +25,15 @@ class Pruner:
         self._peers = peers
         self._retention_rounds = retention_rounds
         self._listed_round = 0
-        self._candidates: set[int] = set()
         self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
 
     async def reconcile(self) -> None:
         """Examine each round once per process and repair, when it is complete and old enough."""
         store = self._store
         last_round = store.ledger.require_final_round() - self._retention_rounds
-        self._candidates.update(
-            range(self._listed_round + 1, last_round + 1),
-            (number for number in store.incomplete_rounds if number <= last_round),
-        )
+        store.pruning_candidates.update(range(self._listed_round + 1, last_round + 1))
         self._listed_round = max(self._listed_round, last_round)
-        complete_rounds = sorted(self._candidates - store.incomplete_rounds)
+        complete_rounds = sorted(store.pruning_candidates - store.incomplete_rounds)
         await self._retries.attempt_all(complete_rounds, self._examine_round)
 
     async def _examine_round(self, number: int) -> None:
@@ -50,7 +46,7 @@ class Pruner:
                 await history.delete_other_copies(index)
             elif await self._may_prune(index.commit) and not await self._prune_round(index):
                 return
-        self._candidates.remove(number)
+            store.pruning_candidates.remove(number)
 
     def _is_held(self, round_number: int) -> bool:
         """Re-execution reproduces no fake, no varying result and no update of removed data."""

@@ -6,9 +6,11 @@ from functools import partial
 from itertools import islice
 
 from roundledger.concurrency import run_concurrently
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.history import Finding
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.peers import PeerGroup
@@ -19,6 +21,10 @@ from roundledger.server.node import NodeContext
 MAX_CONCURRENT_REEXECUTIONS = 8
 # After this many, a member copies what the others have had recomputed meanwhile.
 MAX_SHARE_COUNT = 128
+
+
+class _FakeUpdateError(Exception):
+    """The referee's execution gave another update than a false header names."""
 
 
 class UpdateRestorer:
@@ -72,24 +78,47 @@ class UpdateRestorer:
 
         await run_concurrently(reexecute_remaining() for _ in range(MAX_CONCURRENT_REEXECUTIONS))
 
+    def may_reproduce(self, header: SignedHeader, finding: Finding) -> bool:
+        """Return whether a referee can execute a struck slot, with a result that does not vary."""
+        store, slot = self._store, header.body.slot
+        is_executable = not (
+            store.has_lost_base(slot) or has_removed_data(store.ledger.state, slot)
+        )
+        return is_executable and finding is not Finding.VARYING
+
+    async def reexecute_struck(
+        self, header: SignedHeader, finding: Finding, stripe_weights: tuple[Digest, ...]
+    ) -> bool:
+        """Return False for a fake. A header can have a correct update and a false commitment."""
+        # Until repair has those deltas, the referee would wait for the base until its timeout.
+        for commit in self._store.list_base_branch(header.body.slot):
+            await self._store.load_delta(commit.round_number, commit.result.delta)
+        try:
+            await self._reexecute_update(header, stripe_weights, is_false=finding is Finding.FALSE)
+        except _FakeUpdateError:
+            return False
+        return True
+
     def _is_final(self, round_number: int) -> bool:
         return round_number <= self._store.ledger.state.final_round
 
     async def _reexecute_update(
-        self, header: SignedHeader, stripe_weights: tuple[Digest, ...]
+        self, header: SignedHeader, stripe_weights: tuple[Digest, ...], *, is_false: bool = False
     ) -> None:
         store, stripe = self._store, self._store.stripe
         # The referee would convict the executor of a header that changed in this node's memory.
         if store.ledger.has_wrong_signature(header):
             store.ledger.forget_round(header.body.slot.round_number)
             raise UnavailableError("this node's copy of a header has a wrong signature")
-        request = ReexecuteRequest(header, stripe_weights, stripe.index)
+        request = ReexecuteRequest(header, stripe_weights, stripe.index, is_settled=is_false)
         work_ms = store.ledger.state.policy.audit_timeout_ms
 
         async def call_referee(name: str) -> ReexecuteReply:
             try:
                 return await self._peers.call(name, REEXECUTE_STRIPE, request, work_ms=work_ms)
-            except InvalidRequestError:
+            except InvalidRequestError as error:
+                if is_false:
+                    raise _FakeUpdateError from error
                 if self._is_final(header.body.slot.round_number):
                     self.final_fakes.add(header.body.slot)
                 raise

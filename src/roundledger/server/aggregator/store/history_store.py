@@ -6,19 +6,23 @@ updates are in the location that the index names. None of this is held in memory
 
 import asyncio
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import chain, repeat
 from weakref import WeakValueDictionary
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
 from roundledger.protocol.encoding import Buffer, Record, encode
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import DecodingError, VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds, build_pruned_error
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
     LOCAL_LOCATIONS,
     PRUNED_LOCATIONS,
+    UPDATE_LOCATIONS,
     FinalIndex,
     Location,
     RoundResult,
@@ -29,8 +33,9 @@ from roundledger.server.aggregator.store.records import (
     parse_record,
     read_records,
 )
-from roundledger.server.aggregator.store.verified import matches_digest
-from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.store.verified import matches_digest, sum_verified_updates
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
+from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
@@ -39,6 +44,7 @@ from roundledger.storage.snapshot import read_snapshot, replace_segment, write_s
 ROUNDS_PER_DIRECTORY = 1000  # Part of the stored format.
 RESULT_SUFFIX = "result"
 PARITY_SUFFIX = "parity"
+MAX_CACHED_CHECKS = 256
 _RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 
 
@@ -58,37 +64,51 @@ def _build_index_trailer(index: FinalIndex) -> Digest:
     return hash_object(encode(index)) if is_uploads else build_trailer(index.commit)
 
 
-def _verify_trailer(segment: SegmentFile, index: FinalIndex) -> None:
-    """Release 0.2.0 wrote no trailer, and a damaged one must not hide the intact updates."""
+def _find_trailer(segment: SegmentFile, index: FinalIndex) -> bytes | None:
+    """Release 0.2.0 wrote none."""
     offset = segment.get_size() - HEADER_BYTES - DIGEST_BYTES
-    trailer = expected = _build_index_trailer(index)
     if offset >= 0 and index.extents[-1:] != (Extent(offset, DIGEST_BYTES),):
         with suppress(DamagedRecordError):
-            trailer = segment.read_record(offset)
-    if trailer != expected:
-        raise DamagedRecordError(f"{segment.name} belongs to another commit or member")
+            return segment.read_record(offset)
+    return None
 
 
-def _verify_label(record: Buffer, round_number: int) -> None:
+class _MissingTrailerError(Exception):
+    """Only its content can show that an update file belongs to its index."""
+
+
+class _ForeignRecordError(DamagedRecordError):
+    """An intact record holds another update than its index names."""
+
+
+def _verify_label(record: Buffer, round_number: int, digest: Digest | None) -> None:
     with suppress(DecodingError):
-        identity = parse_record(record)[0].identity
-        if isinstance(identity, bytes) or identity.body.slot.round_number == round_number:
+        label = parse_record(record)[0]
+        identity = label.identity
+        has_round = isinstance(identity, bytes) or identity.body.slot.round_number == round_number
+        if has_round and digest in (None, label.digest):
             return
-    raise DamagedRecordError(f"an upload record is not one of round {round_number}")
+    raise _ForeignRecordError(f"an upload record is not one of round {round_number}")
 
 
 class HistoryStore:
     def __init__(
         self,
         disk: Disk,
-        directory: str,
+        stripe: Stripe,
         archive: ArchivedRounds | None,
         on_damage: Callable[[int], None],
+        list_update_digests: Callable[[StripeCommit], Awaitable[list[Digest]]],
     ) -> None:
         self._disk = disk
-        self._directory = directory
+        self._stripe = stripe
+        self._directory = f"{stripe.directory}/final"
         self._archive = archive
         self._on_damage = on_damage
+        self._list_update_digests = list_update_digests
+        # Both by the missing trailer: whether the file is foreign, and when to check it again.
+        self._file_checks: SingleFlight[Digest, tuple[bool, int]] = SingleFlight()
+        self._check_results: LruCache[Digest, tuple[bool, int]] = LruCache(MAX_CACHED_CHECKS)
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     def lock_round(self, round_number: int) -> asyncio.Lock:
@@ -163,7 +183,12 @@ class HistoryStore:
                 except NotFoundError:  # Another member has pruned it, so repair adopts the sum.
                     self._on_damage(round_number)
                     raise
-            return await asyncio.to_thread(self._read_local_updates, index, start, stop)
+            read_file = partial(self._read_local_updates, index, start, stop)
+            with suppress(_MissingTrailerError):
+                needs_trailer = index.location in UPDATE_LOCATIONS and bool(index.extents)
+                return await asyncio.to_thread(read_file, needs_trailer=needs_trailer)
+            await self._verify_file(index)
+            return await asyncio.to_thread(read_file)
 
     async def write_result(self, index: FinalIndex, result: RoundResult) -> None:
         def write_file() -> None:
@@ -175,7 +200,7 @@ class HistoryStore:
         await asyncio.to_thread(write_file)
 
     async def append_trailer(self, index: FinalIndex) -> None:
-        """Mark a final upload segment. It is valid without this record, so that needs no sync."""
+        """Mark a final update file. It is valid without this record, so that needs no sync."""
 
         def append_record() -> None:
             name = self.format_name(index.commit.round_number, index.location)
@@ -208,6 +233,34 @@ class HistoryStore:
             if location is not index.location:
                 name = self.format_name(index.commit.round_number, location)
                 await asyncio.to_thread(self._disk.delete_file, name)
+
+    async def _verify_file(self, index: FinalIndex) -> None:
+        """Raise `DamagedRecordError` if a file without a trailer has other updates."""
+        key = _build_index_trailer(index)
+        is_foreign, expiry_ms = self._check_results.get(key) or (False, -1)
+        if get_monotonic_ms() > expiry_ms:
+            result = await self._file_checks.compute(key, partial(self._check_file, index))
+            is_foreign, _ = self._check_results.put(key, result)
+        if is_foreign:
+            name = self.format_name(index.commit.round_number, index.location)
+            raise DamagedRecordError(f"{name} belongs to another commit or member")
+
+    async def _check_file(self, index: FinalIndex) -> tuple[bool, int]:
+        is_uploads, is_foreign = index.location is Location.UPLOADS, False
+        digests = await self._list_update_digests(index.commit) if is_uploads else []
+        read_file = partial(self._read_local_updates, index, digests=digests)
+        try:
+            await sum_verified_updates(
+                self._stripe,
+                index.commit,
+                lambda start, stop: asyncio.to_thread(read_file, start, stop),
+            )
+            await self.append_trailer(index)
+        except (VerificationError, _ForeignRecordError):
+            is_foreign = True
+        except DamagedRecordError:  # It must not hide the intact updates, which repair needs.
+            self._on_damage(index.commit.round_number)
+        return is_foreign, get_monotonic_ms() + self._stripe.settings.scrub_interval_ms
 
     async def _find_file(self, name: str) -> bytes | None:
         with suppress(DamagedRecordError):
@@ -247,18 +300,30 @@ class HistoryStore:
                 offset += HEADER_BYTES + len(records[-1])
         return records
 
-    def _read_local_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
+    def _read_local_updates(
+        self,
+        index: FinalIndex,
+        start: int,
+        stop: int,
+        *,
+        needs_trailer: bool = False,
+        digests: Sequence[Digest] = (),
+    ) -> bytes:
         parts = []
         position = 0
         name = self.format_name(index.commit.round_number, index.location)
         with SegmentFile(self._disk, name) as segment:
-            _verify_trailer(segment, index)
-            for extent in index.extents:
+            trailer = _find_trailer(segment, index)
+            if trailer is None and needs_trailer:
+                raise _MissingTrailerError
+            if trailer not in (None, _build_index_trailer(index)):
+                raise DamagedRecordError(f"{name} belongs to another commit or member")
+            for extent, digest in zip(index.extents, chain(digests, repeat(None)), strict=False):
                 if start < position + extent.byte_count and position < stop:
                     if (record := read_records(segment, [extent])[0]) is None:
                         raise DamagedRecordError(f"{name} is damaged at offset {extent.offset}")
                     if index.location is Location.UPLOADS:
-                        _verify_label(record, index.commit.round_number)
+                        _verify_label(record, index.commit.round_number, digest)
                     data = record[-extent.byte_count :]
                     parts.append(data[max(0, start - position) : stop - position])
                 position += extent.byte_count

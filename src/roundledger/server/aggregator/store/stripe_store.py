@@ -64,7 +64,7 @@ class StripeStore:
         )
         self.archive = ArchivedRounds(archive, ledger.state.run_id, stripe) if archive else None
         self.history = HistoryStore(
-            disk, f"{stripe.directory}/final", self.archive, self.record_damage
+            disk, stripe, self.archive, self.record_damage, self.list_update_digests
         )
         self.backups = BackupStore(stripe, ledger, disk, self.history)
         self.deltas: LruCache[Digest, Buffer] = LruCache(stripe.count_cacheable(stripe.delta_bytes))
@@ -72,6 +72,8 @@ class StripeStore:
         self.incomplete_rounds: set[int] = set()
         # The complete rounds whose copy in the archive has yet to prove durable.
         self.unarchived_rounds: set[int] = set()
+        # The final rounds that the pruner has yet to examine, if there is one.
+        self.pruning_candidates: set[int] = set()
         # The round whose updates a replay is waiting for, or 0. Repair restores it even if pruned.
         self.awaited_round = 0
         # A state is rebuildable from this disk only through a snapshot of at least this round.
@@ -110,12 +112,17 @@ class StripeStore:
             self.rounds_with_lost_parts.add(round_number)
             self.changes.notify()
 
+    def list_base_branch(self, slot: Slot) -> list[StripeCommit]:
+        """Return the abandoned commits on which `slot` rests."""
+        base = self.ledger.find_abandoned_parent(slot.round_number, slot.base_digest)
+        branch = self.ledger.list_abandoned_branch(base) if base else []
+        return list(map(self.stripe.extract_commit, branch))
+
     def has_lost_base(self, slot: Slot) -> bool:
         """Return whether `slot` rests on abandoned weights that nothing can reproduce."""
-        base = self.ledger.find_abandoned_parent(slot.round_number, slot.base_digest)
         return any(
-            commit.results[self.stripe.index].delta in self.irreproducible_digests
-            for commit in (self.ledger.list_abandoned_branch(base) if base else ())
+            commit.result.delta in self.irreproducible_digests
+            for commit in self.list_base_branch(slot)
         )
 
     def split_cached_first(
