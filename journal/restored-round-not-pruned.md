@@ -6,4 +6,6 @@
 
 **Fix.** Repair adds the round to the pruner's candidates itself, under the round's lock.
 
+Two runs of 50 rounds on real processes, with and without an archive and with random kills and empty disks, then left no such file.
+
 **Test.** `test_a_round_that_is_restored_during_another_pruning_is_pruned_again` in `tests/aggregator/test_pruned_sums.py`.
