@@ -1,6 +1,6 @@
 # A sampled run selected no coverage audit after its auditors had left
 
-**Found by** an independent test of the core, by a model that had not written the code. It ran the first row on real processes, and read the second.
+**Found by** an independent test of the core, by a model that had not written the code.
 
 **Symptom.** Finality waited at `coverage` without end, also after the owner had revoked every auditor.
 
