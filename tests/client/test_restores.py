@@ -250,6 +250,7 @@ def test_client_of_an_earlier_release_is_refused_after_an_exclusion_and_after_it
 def test_followers_return_to_the_latest_ledger_from_a_rejected_one():
     run = RestorableRun()
     cluster = run.cluster
+    cluster.allows_restarts = True
 
     async def run_scenario():
         await run.start_run()

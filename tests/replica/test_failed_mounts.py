@@ -359,6 +359,7 @@ async def test_unwritable_node_directory_is_reported_and_tried_again(cluster):
 
 async def fork_lagging_replica(cluster, has_order=False, returning_count=None):
     """The others run on a backup beside one replica, and then get their latest disks back."""
+    cluster.allows_restarts = True
     backups = copy_images(cluster)
     lagging_name = cluster.list_follower_names()[0]
     cluster.kill_process(lagging_name)

@@ -76,7 +76,8 @@ class SimulatedCluster:
         self.processes = {}
         self.participants = {}
         self.events = []
-        # The nodes that have raised `RestartRequestedError`.
+        # Otherwise, a `RestartRequestedError` fails the test.
+        self.allows_restarts = False
         self.restarted_names = []
         self.observer = LedgerObserver(self.run, Reader(self.create_session("observer")))
 
@@ -115,6 +116,8 @@ class SimulatedCluster:
         try:
             await node.run()
         except* RestartRequestedError as errors:
+            if not self.allows_restarts:
+                raise
             error = errors
             while isinstance(error, ExceptionGroup):
                 error = error.exceptions[0]
