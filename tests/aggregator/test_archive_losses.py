@@ -379,3 +379,25 @@ async def test_a_waiting_repair_does_not_download_the_intact_blocks_again(monkey
     cluster.archive.objects[key] = block
     await asyncio.sleep(20)
     assert not cluster.list_problems(0)
+
+
+@run_simulated
+async def test_a_range_of_the_wrong_length_is_fetched_from_another_peer():
+    cluster = await Cluster(archive=create_archive()).start()
+    cluster.block_referee()
+    downloads = cluster.nodes[2].members[0].downloads
+    get_updates, requests = downloads.get_updates, []
+
+    async def change_length(request):
+        requests.append(request)
+        reply = await get_updates(request)
+        return replace(reply, data=reply.data[4:])
+
+    downloads.get_updates = change_length
+    with cluster.archive.fail_requests(Random(1)):
+        await cluster.run_rounds(1, is_finalized=True)
+        await cluster.wait_for_history()
+        cluster.disks[0].delete_file(*cluster.list_files(0, "0000000001.uploads"))
+        await asyncio.sleep(30)
+        assert requests
+        await cluster.check_updates(0, 1)

@@ -290,8 +290,15 @@ class _Compaction:
             offset=indexes[0] * size,
             max_bytes=len(indexes) * size,
         )
+
+        async def fetch_range(name: str) -> memoryview:
+            data = (await peers.call(name, GET_UPDATES, request)).data
+            if len(data) != len(indexes) * size:
+                raise UnavailableError(f"it sent {len(data)} bytes for {len(indexes)} updates")
+            return data
+
         names = peers.rotate_peers(commit.round_number + self._attempt_index)
         with suppress(RequestError):
-            reply = await peers.try_members(names, lambda n: peers.call(n, GET_UPDATES, request))
-            return dict(zip(indexes, split_buffer(reply.data, size), strict=False))
+            data = await peers.try_members(names, fetch_range)
+            return dict(zip(indexes, split_buffer(data, size), strict=True))
         return {}
