@@ -175,6 +175,7 @@ def submit_order_file(
     owner = Owner(directory) if sign_again else None
 
     async def submit_file(session: Session) -> Sequence[Signed[Order]]:
+        await _check_removals(run_directory, session, orders)
         if owner is None:
             await submit_signed_orders(session, orders)
             return orders
@@ -183,6 +184,23 @@ def submit_order_file(
         return renumbering.orders
 
     _submit_and_report(run_directory, submit_file, as_json)
+
+
+async def _check_removals(
+    directory: RunDirectory, session: Session, orders: Sequence[Signed[Order]]
+) -> None:
+    from roundledger.protocol.orders import RemoveData
+
+    for action in (order.body.action for order in orders):
+        if isinstance(action, RemoveData):
+            from roundledger.owner.takedowns import TakedownPlanner
+
+            try:
+                planner = TakedownPlanner(directory, session)
+            except ConfigurationError as error:  # `submit` does not require the run's plug-in.
+                print_notes(f"Not checked: that the removal lists all of its readers: {error}")
+            else:
+                await planner.check_readers(action)
 
 
 def print_notes(*lines: str) -> None:

@@ -235,6 +235,16 @@ class TakedownPlanner:
                 readers.append(RoundReaders(round_number, tuple(sorted(host_indexes))))
         return readers
 
+    async def check_readers(self, removal: RemoveData) -> None:
+        """Replicas take the list on trust, and after a restore it can be of the lost history."""
+        listed = {item.round_number: item.host_indexes for item in removal.readers}
+        for item in await self.list_readers(removal.chunks.ranges):
+            if set(item.host_indexes).difference(listed.get(item.round_number, ())):
+                raise ConfigurationError(
+                    f"round {item.round_number} read the data, which the removal does not list; "
+                    "repeat `roundledger data remove`"
+                )
+
     async def build_removal(self) -> RemoveData:
         """Raise unless every round that read an excluded chunk is final and can be replayed.
 
