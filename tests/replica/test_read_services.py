@@ -108,6 +108,25 @@ async def test_final_passes_are_recounted_before_a_certificate_may_count_them():
 
 
 @run_simulated
+async def test_readers_share_one_recount_of_each_round_per_conviction():
+    replica = ScriptedReplica(auditor_count=1)
+    replica.finalize_rounds(3)
+
+    async def list_counts():
+        reply = await replica.reads.list_rounds(reads.RoundsRead())
+        return [summary.reexecuted_count for summary in reply.rounds[:3]]
+
+    assert await list_counts() == [3, 3, 3]
+    replica.convict_participant(FIRST_AUDITOR)
+    for host_index, expected_count in [(0, 2), (1, 1)]:
+        replica.convict_participant(host_index)
+        replica.loaded_rounds.clear()
+        replies = await asyncio.gather(*(list_counts() for _ in range(20)))
+        assert [*replies, await list_counts()] == [[expected_count] * 3] * 21
+        assert replica.loaded_rounds == [1, 2, 3]
+
+
+@run_simulated
 async def test_pages_of_a_participants_work():
     replica = ScriptedReplica(auditor_count=1)
     replica.finalize_rounds(2)

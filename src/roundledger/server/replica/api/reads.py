@@ -67,23 +67,24 @@ class ReadService:
         state, voided_passes = self._state, self._voided_passes
         max_count = max(1, MAX_LISTED_RESULTS // state.manifest.recipe.stripe_count)
         stored: list[reads.RoundSummary] = []
-        contributions: dict[RoundNumber, Sequence[FinalContribution]] = {}
         while True:
             await self._applier.prepare_read(request)
             numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
             numbers = numbers[: min(request.max_count, max_count)]
             final_count = bisect_right(numbers, state.final_round)
+            scanned = None if voided_passes.is_current() else voided_passes.get_partial_scan()
             if len(stored) < final_count:
                 stored += await self._load_final_summaries(numbers[len(stored) : final_count])
-            elif not voided_passes.is_current() and len(contributions) < final_count:
-                # Hosts list rounds after a conviction, so this does not wait for the scan.
-                for summary in stored[len(contributions) :]:
-                    details = await self._history.load_details(summary.round_number)
-                    contributions[summary.round_number] = details.final_round.contributions
+            elif scanned is not None and any(item.round_number not in scanned for item in stored):
+                # Hosts list rounds after a conviction, so this does not wait for the whole scan.
+                for summary in stored:
+                    if not voided_passes.is_current():
+                        await voided_passes.scan_round(summary.round_number)
             else:
                 break
         final = [
-            self._update_summary(item, contributions.get(item.round_number)) for item in stored
+            self._update_summary(item, scanned[item.round_number] if scanned else None)
+            for item in stored
         ]
         non_final = [
             self._summarize_round(state.rounds[RoundNumber(n)]) for n in numbers[final_count:]

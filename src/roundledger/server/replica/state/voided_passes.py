@@ -1,7 +1,6 @@
 """Finds the final contributions whose passes no longer stand, after a conviction."""
 
 import asyncio
-from collections.abc import Sequence
 from typing import NoReturn
 
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
@@ -10,6 +9,7 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.caching import SingleFlight
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.history import RETRY_DELAY_MS, HistoryStore
@@ -27,6 +27,9 @@ class VoidedPasses:
         self._candidates: dict[RoundNumber, list[FinalContribution]] = {}
         self._scanned_causes: tuple[int, ...] = ()
         self._scans = ChangeNotifier()
+        self._partial_scan: dict[RoundNumber, list[FinalContribution]] = {}
+        self._partial_causes: tuple[int, ...] = ()
+        self._round_scans: SingleFlight[RoundNumber, None] = SingleFlight()
 
     async def run(self) -> NoReturn:
         while True:
@@ -35,14 +38,28 @@ class VoidedPasses:
             self._candidates = {
                 number: voided
                 for number in map(RoundNumber, range(1, self._state.final_round + 1))
-                if (
-                    voided := list_voided_contributions(
-                        self._state, number, await self._load_contributions(number)
-                    )
-                )
+                if (voided := await self._scan_round_with_retries(number))
             }
-            self._scanned_causes = causes
+            self._scanned_causes, self._partial_scan = causes, {}
             self._scans.notify()
+
+    def get_partial_scan(self) -> dict[RoundNumber, list[FinalContribution]]:
+        """Return the candidates of the rounds that were scanned since the latest conviction."""
+        if (causes := self._list_causes()) != self._partial_causes:
+            self._partial_causes, self._partial_scan = causes, {}
+        return self._partial_scan
+
+    async def scan_round(self, round_number: RoundNumber) -> list[FinalContribution]:
+        """Readers share this with the background scan, or thousands would each repeat it."""
+
+        async def load_candidates() -> None:
+            final_round = (await self._history.load_details(round_number)).final_round
+            voided = list_voided_contributions(self._state, round_number, final_round.contributions)
+            self.get_partial_scan()[round_number] = voided
+
+        while (voided := self.get_partial_scan().get(round_number)) is None:
+            await self._round_scans.compute(round_number, load_candidates)
+        return voided
 
     async def wait_until_current(self) -> None:
         """After this returns, the other methods are exact until the caller's next await."""
@@ -69,9 +86,9 @@ class VoidedPasses:
         disproved = self._state.audits.disproved_passes.values()
         return self._state.revision, sum(map(len, disproved)), *convictions
 
-    async def _load_contributions(self, round_number: int) -> Sequence[FinalContribution]:
+    async def _scan_round_with_retries(self, round_number: RoundNumber) -> list[FinalContribution]:
         while True:
             try:
-                return (await self._history.load_details(round_number)).final_round.contributions
+                return await self.scan_round(round_number)
             except UnavailableError:
                 await asyncio.sleep(RETRY_DELAY_MS / 1000)
