@@ -94,10 +94,13 @@ class DoctoredHistory:
         decoded = [(i, decode(data, entries.Entry)) for i, data in enumerate(self.entries) if data]
         return [item for item in decoded if isinstance(item[1].command, command_types)]
 
+    def list_headers(self):
+        commands = (entry.command for _, entry in self.list_entries(entries.Accept))
+        return [header for command in commands for header in command.headers]
+
     def find_first_header(self):
         """Return that of an honest host in round 1, which every lineage keeps."""
-        commands = (entry.command for _, entry in self.list_entries(entries.Accept))
-        headers = (header for command in commands for header in command.headers)
+        headers = self.list_headers()
         return next(header for header in headers if header.body.executor_index != CHEATER_INDEX)
 
     def erase_entries(self, *command_types):
@@ -175,7 +178,8 @@ def assign_own_work(history):
 
 def leave_repeat_pending(history):
     """Assign an auditor a required audit of a round that is already final."""
-    task = AuditTask(0, AuditReason.REPEAT, history.find_first_header(), ())
+    header = history.find_first_header()
+    task = AuditTask(history.list_headers().index(header), AuditReason.REPEAT, header, ())
     history.calls.sort(key=lambda call: call.participant_index == AUDITOR_INDEX)
     history.add_reply("poll_duties", "audits", (task,))
 
