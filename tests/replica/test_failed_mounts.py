@@ -77,6 +77,17 @@ def test_failed_mount_of_every_node_starts_no_second_ledger(marked_count):
     cluster.run_scenario(run_scenario)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 wrote no `origin.*`")
+@simulate()
+async def test_failed_mount_at_the_first_upgraded_start_begins_no_second_ledger(cluster):
+    for name in cluster.replica_names:
+        cluster.node_disks[name].wipe()
+    restart_replicas(cluster, {name: {} for name in cluster.replica_names})
+    wipe_aggregators(cluster)
+    await asyncio.sleep(5)
+    assert not any(node.log.last_index for node in cluster.nodes.values())
+
+
 def test_single_replica_does_not_start_again_from_an_empty_directory():
     cluster = ReplicaCluster(replica_count=1)
 

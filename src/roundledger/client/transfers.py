@@ -1,6 +1,7 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
+import copy
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -130,7 +131,14 @@ class Downloader:
     def plan_weights(self, stripe_index: int, round_number: int, digest: Digest) -> Download:
         return plan_weights(self._recipe, stripe_index, round_number, digest)
 
-    async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
+    async def fetch_delta(
+        self, stripe_index: int, round_number: int, digest: Digest, *, is_optional: bool = False
+    ) -> Buffer:
+        """With `is_optional`, failures for `STALL_TIMEOUT_MS` end in `NotFoundError`."""
+        session = self.session
+        if is_optional and session.retry_timeout_ms is None:
+            session = copy.copy(session)
+            session.retry_timeout_ms = STALL_TIMEOUT_MS
         request = ObjectRead(stripe_index, RoundNumber(round_number), digest)
         interrupted, total_bytes = (
             self._interrupted_deltas,
@@ -140,7 +148,11 @@ class Downloader:
             stripes.GET_DELTA, request, total_bytes
         )
         try:
-            return await self.complete_download(download)
+            return await self.complete_download(download, session)
+        except UnavailableError as error:
+            if session is self.session:
+                raise
+            raise NotFoundError(str(error)) from error
         except asyncio.CancelledError:
             interrupted[digest] = download
             if len(interrupted) > MAX_INTERRUPTED_DELTAS:
@@ -211,11 +223,11 @@ class Downloader:
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_indexes))
         await run_concurrently(fetch_chunks() for _ in range(worker_count))
 
-    async def complete_download(self, download: Download) -> Buffer:
+    async def complete_download(self, download: Download, session: Session | None = None) -> Buffer:
         """Fetch the missing ranges from the stripe's group, and return the verified object."""
         group_names = self.manifest.list_group_names(download.request.stripe_index)
         try:
-            return await self._download_from(self.session, group_names, download)
+            return await self._download_from(session or self.session, group_names, download)
         except VerificationError as error:
             mismatch = error
         # The digest does not tell which source sent wrong bytes, so ask each one alone.

@@ -248,7 +248,9 @@ class WeightsCache:
             if not (delta := deltas.get(delta_digest)):
                 if delta_digest not in stripe.fetched_deltas:
                     batch = steps[index : index + MAX_PARALLEL_DELTAS]
-                    await _fetch_deltas(downloader, stripe, batch, deltas.keys())
+                    # A group that lost these may need this client's update to judge them.
+                    is_optional = any(item.sign < 0 for item in steps[index + len(batch) :])
+                    await _fetch_deltas(downloader, stripe, batch, deltas.keys(), is_optional)
                 delta = stripe.fetched_deltas.pop(delta_digest)
             values, digest = await compute_by_size(
                 values.nbytes, partial(self._apply_delta, values, delta, step.sign)
@@ -278,7 +280,11 @@ class WeightsCache:
 
 
 async def _fetch_deltas(
-    downloader: Downloader, stripe: _Stripe, steps: list[DeltaStep], held_digests: Set[Digest]
+    downloader: Downloader,
+    stripe: _Stripe,
+    steps: list[DeltaStep],
+    held_digests: Set[Digest],
+    is_optional: bool,
 ) -> None:
     """Leave in `stripe.fetched_deltas` the deltas of `steps` that are not in `held_digests`."""
     round_numbers = {step.stripe_deltas[stripe.index]: step.round_number for step in steps}
@@ -286,7 +292,9 @@ async def _fetch_deltas(
     stripe.fetched_deltas = fetched
 
     async def fetch_delta(digest: Digest) -> None:
-        fetched[digest] = await downloader.fetch_delta(stripe.index, round_numbers[digest], digest)
+        fetched[digest] = await downloader.fetch_delta(
+            stripe.index, round_numbers[digest], digest, is_optional=is_optional
+        )
 
     missing = [key for key in round_numbers if key not in fetched and key not in held_digests]
     await run_concurrently(map(fetch_delta, missing))
