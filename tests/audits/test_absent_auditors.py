@@ -143,3 +143,16 @@ def test_coverage_is_audited_although_the_last_departure_of_an_auditor_is_not_lo
     assert list(script.state.audits.pool.ready) == script.auditors[-1:]
     finalize_without_auditors(script)
     assert script.state.final_round == 1
+
+
+@pytest.mark.parametrize("auditor_count", [1, 3])
+def test_referee_takes_all_coverage_audits_from_silent_auditors_in_version_1(auditor_count):
+    script = AuditScript(20, auditor_count, version=1, sample_ppm=0, coverage=Coverage.LATEST)
+    script.run_rounds()
+    finalize_without_auditors(script)
+    assert script.state.final_round == 1
+    # A lapse ends, so an auditor that has recovered gets audits again.
+    script.advance_time(2 * PEAK_ROUND_COUNT * ROUND_MS, ROUND_MS)
+    script.run_rounds()
+    script.run_planner()
+    assert script.state.audits.pending and not list_referee_audits(script.state)

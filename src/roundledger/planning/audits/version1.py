@@ -148,11 +148,14 @@ class SealDrawPlanner(AuditPlanner):
         # By auditor index: the time of its latest pass, and the (end, length) of its latest lapse.
         self._answer_times_ms: dict[int, int] = {}
         self._lapses: dict[int, tuple[int, int]] = {}
+        # By auditor index: the start of its first lapse since its latest pass.
+        self._first_lapse_times_ms: dict[int, int] = {}
 
     def observe_entry(self, outcome: Outcome) -> bool:
         for signed in outcome.command.passes if isinstance(outcome.command, RecordPasses) else ():
             self._answer_times_ms[signed.body.auditor_index] = self._state.time_ms
             self._lapses.pop(signed.body.auditor_index, None)
+            self._first_lapse_times_ms.pop(signed.body.auditor_index, None)
         return super().observe_entry(outcome)
 
     def find_finality_blocker(self, round_: Round) -> Blocker | None:
@@ -181,8 +184,19 @@ class SealDrawPlanner(AuditPlanner):
             return
         is_absent = not peak and time_ms >= compute_takeover_ms(state)
         capacities = self._remove_lapsed(capacities, time_ms)
+        live_indexes = capacities.keys() & state.active_auditors
+        if live_indexes and all(self._is_silent(index, time_ms) for index in live_indexes):
+            capacities, is_absent = {}, True
         if audits := plan_audits(state, time_ms, capacities, is_absent):
             yield audits
+
+    def _is_silent(self, auditor_index: ParticipantIndex, time_ms: int) -> bool:
+        """Return whether the auditor is lapsed, and has been for long enough to count as absent."""
+        if auditor_index not in self._lapses:
+            return False
+        takeover_ms = compute_takeover_ms(self._state, self._first_lapse_times_ms[auditor_index])
+        end_ms, _ = self._lapses[auditor_index]
+        return takeover_ms <= time_ms < end_ms
 
     def _remove_lapsed(
         self, capacities: dict[ParticipantIndex, int], time_ms: int
@@ -197,6 +211,7 @@ class SealDrawPlanner(AuditPlanner):
                 if max(end_ms, answer_ms + policy.audit_timeout_ms) <= time_ms:
                     length_ms = 2 * length_ms or LAPSE_ROUND_COUNT * policy.round_ms
                     self._lapses[index] = time_ms + length_ms, length_ms
+                    self._first_lapse_times_ms.setdefault(index, time_ms)
         lapsed = {index for index, (end_ms, _) in self._lapses.items() if time_ms < end_ms}
         remaining = {index: value for index, value in capacities.items() if index not in lapsed}
         return remaining if 2 * len(remaining) > len(capacities) else capacities
