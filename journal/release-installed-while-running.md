@@ -17,3 +17,9 @@ plug-in first imports in the middle of a run.
 
 **Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
 `test_command_starts_again_if_the_plugin_was_replaced_since_its_import` in `tests/client/test_succession.py`.
+
+## A renamed program or class
+
+An independent test of this fix had a volunteer convicted again. The record was kept by program name, so another name in the same package
+recorded the new files for the old module. A renamed class raised `AttributeError` instead. The record is now kept by package, and compared
+before the entry point is loaded. The test is `test_new_release_is_noticed_under_another_name`.

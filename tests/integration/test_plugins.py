@@ -29,6 +29,8 @@ from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUN
 from roundledger.storage.installed_programs import (
     compute_installed_digest,
     compute_release_digest,
+    has_release_changed,
+    import_release,
     verify_installed_program,
 )
 from roundledger.training.registry import build_recipe, compute_known_answer, load_program
@@ -258,6 +260,19 @@ def test_process_that_imported_an_earlier_release_signs_nothing(
         verify_installed_program(program, program_digest)
     del sys.modules["toy"]
     verify_installed_program(load_program(recipe), program_digest)
+
+
+@pytest.mark.parametrize("entry_point", ["other = toy:ToyProgram", "toy = toy:NewProgram"])
+def test_new_release_is_noticed_under_another_name(tmp_path, install_plugin, entry_point):
+    install_plugin("100")
+    import_release("toy")
+    assert not has_release_changed("toy")
+    site, program_name = tmp_path / "site", entry_point.split()[0]
+    (site / "toy.py").write_text((site / "toy.py").read_text() + "NewProgram = ToyProgram")
+    (site / "toy-1.dist-info/entry_points.txt").write_text(f"[roundledger.programs]\n{entry_point}")
+    assert has_release_changed(program_name)
+    import_release(program_name)
+    assert has_release_changed(program_name)
 
 
 def test_manifest_that_pins_no_release_still_verifies(install_plugin):

@@ -18,28 +18,41 @@ from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class,
 from roundledger.training.self_test import compute_program_digest, verify_program
 
 _BEHAVIOR_BYTES = DIGEST_BYTES // 2
-# By top package and program name: the release that this process executes, whatever is on disk now.
-# None if the files changed during the import.
-_imported_releases: dict[tuple[ModuleType | None, str], Digest | None] = {}
+# By top package: the release that this process executes, whatever is on disk now. None if the
+# files changed during the import.
+_imported_releases: dict[ModuleType | None, Digest | None] = {}
 
 
 def import_release(program_name: str) -> None:
     """Import a plug-in and record its release. Call this before anything else imports it."""
-    if not (package_name := _find_package_name(program_name)):
+    package_name = _find_package_name(program_name)
+    if not package_name or _has_package_changed(program_name, package_name):
         return
-    if (sys.modules.get(package_name), program_name) not in _imported_releases:
-        sources = _read_importable_sources(package_name)
-        digest = compute_release_digest(program_name)
-        is_stable = sources.items() <= _read_importable_sources(package_name).items()
-        _imported_releases[sys.modules[package_name], program_name] = digest if is_stable else None
+    sources = _read_importable_sources(package_name)
+    package_names = _list_package_names(program_name)
+    is_stable = sources.items() <= _read_importable_sources(package_name).items()
+    for name in package_names:
+        digest = _hash_packages(program_name, [name]) if is_stable else None
+        _imported_releases.setdefault(sys.modules[name], digest)
 
 
 def has_release_changed(program_name: str) -> bool:
     """Return whether the installed plug-in differs from the one that `import_release` recorded."""
-    key = sys.modules.get(_find_package_name(program_name)), program_name
-    return key in _imported_releases and _imported_releases[key] != compute_release_digest(
-        program_name
+    package_name = _find_package_name(program_name)
+    if sys.modules.get(package_name) not in _imported_releases:
+        return False
+    # First, because the old package may lack the class that the new entry point names.
+    if _has_package_changed(program_name, package_name):
+        return True
+    return any(
+        _has_package_changed(program_name, name) for name in _list_package_names(program_name)
     )
+
+
+def _has_package_changed(program_name: str, package_name: str) -> bool:
+    if (module := sys.modules.get(package_name)) not in _imported_releases:
+        return False
+    return _imported_releases[module] != _hash_packages(program_name, [package_name])
 
 
 def _find_package_name(program_name: str) -> str:
@@ -96,10 +109,19 @@ def compute_release_digest(program_name: str) -> Digest:
 
     Compiled files differ between platforms, so only the version covers them.
     """
+    return _hash_packages(program_name, _list_package_names(program_name))
+
+
+def _list_package_names(program_name: str) -> set[str]:
     entry_point = entry_points(group=ENTRY_POINT_GROUP)[program_name]
     module_names = entry_point.module, find_program_class(program_name).__module__
+    return {name.partition(".")[0] for name in module_names} - {"roundledger"}
+
+
+def _hash_packages(program_name: str, package_names: Iterable[str]) -> Digest:
+    entry_point = entry_points(group=ENTRY_POINT_GROUP)[program_name]
     sources: dict[str, bytes] = {}
-    for name in {module_name.partition(".")[0] for module_name in module_names} - {"roundledger"}:
+    for name in package_names:
         sources |= _read_sources(name)
     version = entry_point.dist.metadata.json.get("version") if entry_point.dist else None
     return hash_values("release", version, sorted(sources.items()))
