@@ -13,3 +13,9 @@ takes the later one, and `resume` in the successor brings it back.
 **Cost.** A start in a successor reads one more status. While that run is paused, it also waits 10 s for each earlier run that does not answer.
 
 **Test.** `test_paused_successor_takes_no_volunteer_from_a_restored_run_that_trains`.
+
+## After an outage
+
+A later independent test stopped the restored run for 35 s. Its volunteers moved to the paused successor and never returned, because only
+a start applied the rule. A volunteer that finds its run paused now repeats the check for as long as the pause lasts.
+The test is `test_volunteer_returns_from_a_paused_successor_after_an_outage_of_the_restored_run`.

@@ -228,6 +228,17 @@ def test_paused_successor_takes_no_volunteer_from_a_restored_run_that_trains(ser
     assert servers.join_run(30) == FIRST.run_id
 
 
+def test_volunteer_returns_from_a_paused_successor_after_an_outage_of_the_restored_run(servers):
+    def end_outage_later():
+        asyncio.get_running_loop().call_later(30, servers.runs.update, {URL_A: OLD_RUN})
+
+    servers.follow_successor()
+    servers.training_runs, servers.paused_runs = [OLD_RUN, FIRST], [FIRST]
+    servers.runs = {URL_B: FIRST}
+    with pytest.raises(succession.OtherRunActiveError, match=f"for run {OLD_RUN.run_id.hex()}"):
+        servers.join_run(70, end_outage_later)
+
+
 def test_start_follows_a_new_hand_over_of_an_earlier_ancestor(servers):
     servers.follow_successor()
     servers.runs[URL_C] = grandchild = build_child_run("grandchild", FIRST.run_id)

@@ -153,6 +153,7 @@ class SuccessorWatcher:
             self.check_requested.clear()
             await self._check_predecessor()
             await self._check_other_runs()
+            await self.check_pause()
 
     async def check_urls(self) -> None:
         """Raise the same if the run's own URLs, which serve another run, lead to a successor."""
@@ -166,6 +167,7 @@ class SuccessorWatcher:
         """Raise the same if the run is paused, while a restore lets an earlier one train."""
         status = await self._fetch_status(self._current) if self._earlier else None
         if status and _is_paused(status):
+            self.check_requested.set()  # An earlier run may only have an outage.
             for invitation in reversed(self._earlier):
                 await self._leave_for_training_run(invitation, accepts_pause=False)
 
