@@ -268,3 +268,47 @@ def test_followers_return_to_the_latest_ledger_from_a_rejected_one():
         assert cluster.nodes["referee-0"].state.final_round >= 6
 
     cluster.loop.run(run_scenario())
+
+
+STARTS_FIRST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no node contradicts the restored ledger yet"
+)
+
+
+@pytest.mark.parametrize("starts_first", [False, pytest.param(True, marks=STARTS_FIRST)])
+def test_lagging_aggregator_does_not_stay_on_wrongly_restored_replicas(starts_first):
+    run, lagging_name, other_names = (
+        RestorableRun(),
+        "aggregator-0",
+        ("aggregator-1", "aggregator-2"),
+    )
+    cluster = run.cluster
+
+    def copy_replicas():
+        names = cluster.run.manifest.list_replica_names()
+        return {name: cluster.disks[name].copy_image() for name in names}
+
+    async def restore_replicas(images):
+        for name, image in images.items():
+            cluster.kill_process(name)
+            cluster.disks[name].restore_image(image)
+            cluster.start_node(name)
+        await asyncio.sleep(8)
+
+    async def run_scenario():
+        await run.start_run()
+        cluster.kill_process(lagging_name)
+        backups = copy_replicas()
+        await cluster.wait_for_state(lambda state: state.final_round >= 4)
+        images = copy_replicas()
+        for name in other_names * starts_first:
+            cluster.kill_process(name)
+        await restore_replicas(backups)
+        cluster.start_node(lagging_name)
+        await asyncio.sleep(5)
+        for name in other_names * starts_first:
+            cluster.start_node(name)
+        await restore_replicas(images)
+        assert all(map(cluster.is_ready, cluster.node_names))
+
+    cluster.loop.run(run_scenario())

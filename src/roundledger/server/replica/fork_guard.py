@@ -98,7 +98,7 @@ class ForkGuard:
         await self._polls.wait_until(
             lambda: self.is_verified() or self.describe_fork(), ANCHOR_TIMEOUT_MS
         )
-        self._require_no_fork()
+        self.require_no_fork()
         if not self.is_verified():
             raise UnavailableError(
                 "after a cold start, the ledger takes no request until a majority of each "
@@ -135,9 +135,9 @@ class ForkGuard:
 
     def guard_binding(self, binding: Binding[Any, Any]) -> Binding[Any, Any]:
         async def handle_request(request: object) -> object:
-            self._require_no_fork()
+            self.require_no_fork()
             reply = await binding.handler(request)
-            self._require_no_fork()  # The handler may have waited for the replica to start serving.
+            self.require_no_fork()  # The handler may have waited for the replica to start serving.
             return reply
 
         return replace(binding, handler=handle_request)
@@ -196,7 +196,7 @@ class ForkGuard:
             for group in self._groups
         )
 
-    def _require_no_fork(self) -> None:
+    def require_no_fork(self) -> None:
         if self._log.is_available() and (cause := self.describe_fork()):
             raise UnavailableError(f"this replica is not serving: {cause}")
 

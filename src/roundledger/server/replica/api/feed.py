@@ -80,6 +80,8 @@ class FeedService:
         position, leader_name, term = state.position, self._cluster.leader_name, log.term
         if leader_name is None or not log.is_available():
             raise self._cluster.build_stall_error()
+        # A lagging follower would advance its anchor on a ledger that the others reject.
+        self._cluster.forks.require_no_fork()
         entries = await self._read_range(first_index, position.log_index) if first_index else ()
         return nodes.FollowReply(
             position, entries, leader_name, term, self._checker.get_confirmed_check()
