@@ -7,10 +7,13 @@ revoked, and replaced a new replica key and beacon by ones that no replica had, 
 
 **Cause.** The counter caught up only with the ledger, which was as old. Lost orders are public, and had higher numbers than the new ones.
 
-**Fix.** Restored counters continue from the time in milliseconds, so the first new order supersedes every lost one. A random jump, as for invites, would
+**Fix.** Order numbers continue from the time in milliseconds, so the first new order supersedes every lost one. A random jump, as for invites, would
 not do: a second restore of the backup must get higher numbers than the first.
 
-**Cost.** Order numbers have 13 digits after any copy of `owner/`. The owner's clock must not have been far ahead at an earlier restore.
+**What failed.** The first version used the clock only if the counters file was a copy. A second independent test rolled a snapshot back, and returned to an original directory
+after its copy had been used. Neither leaves a trace, so every order now uses the clock (`test_a_snapshot_of_the_file_system_repeats_no_order_number`).
+
+**Cost.** Order numbers have 13 digits, and are not consecutive. The owner's clock must not have been far ahead at an earlier restore.
 
 **No fix exists** for the time before the first new order. A lost order has the same bytes as one that the owner signed offline after the backup and submits
 only now, and restored nodes must accept that. The manual says to issue an order before opening the ports.

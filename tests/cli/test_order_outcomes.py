@@ -20,6 +20,7 @@ from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from tests.support.commands import (
     create_small_run,
+    list_orders,
     run_command,
     run_failing,
     run_json,
@@ -131,7 +132,8 @@ def test_interrupted_rotation_is_completed_from_its_file(path):
     for _ in range(2):
         run_json("submit", path, order_path, "--sign-again")
     assert list_keys(path) == [key] and len(list_actions(path, orders.ReplaceBeacon)) == 1
-    assert "1 (replace_replica_key) is in the ledger" in error
+    order = list_orders(path)[0]
+    assert f"{order.body.sequence_number} (replace_replica_key) is in the ledger" in error
 
 
 @pytest.mark.parametrize("was_applied", [True, False])

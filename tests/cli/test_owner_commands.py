@@ -22,6 +22,7 @@ from roundledger.server.config import read_key_file
 from roundledger.verify.checkpoint_files import load_checkpoint
 from tests.support.commands import (
     create_small_run,
+    list_orders,
     run_command,
     run_failing,
     run_json,
@@ -262,4 +263,6 @@ def test_orders_take_effect_after_the_owner_directory_is_restored(tmp_path, monk
             terminal.isatty = lambda: True
             monkeypatch.setattr("sys.stdin", terminal)
             assert run_command(*command).returncode == exit_status
-        assert run_json("status", tmp_path)["last_order_number"] == number + 3
+        numbers = [order.body.sequence_number for order in list_orders(tmp_path)]
+        assert len(numbers) == 7 and numbers[3] == number
+        assert run_json("status", tmp_path)["last_order_number"] == numbers[-1]

@@ -39,7 +39,7 @@ async def check_process_faults(cluster, owner, copy_path):
     cluster.resume_nodes(leader)
 
     await cluster.copy_node_data("replica-1", copy_path)
-    await submit_orders(cluster.directory, [owner.sign_order(Pause())])
+    await submit_orders(cluster.directory, [order := owner.sign_order(Pause())])
     await cluster.restore_node_data("replica-1", copy_path)
     cluster.start_nodes("replica-1")
     await cluster.wait_until_ready()
@@ -52,7 +52,7 @@ async def check_process_faults(cluster, owner, copy_path):
     await cluster.wait_until_ready()
     for name in cluster.run.manifest.list_replica_names():
         status = await cluster.transport.call(name, GET_STATUS, Read(), timeout_ms=60_000)
-        assert status.last_order_number == 1
+        assert status.last_order_number == order.body.sequence_number
 
 
 def test_faults(tmp_path):

@@ -17,6 +17,7 @@ from roundledger.training.aggregation import StripeState
 from roundledger.verify.export_directory import open_export
 from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
 from tests.support.commands import (
+    list_orders,
     run_failing,
     run_json,
     start_cluster,
@@ -69,7 +70,7 @@ def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
         run_json("submit", old, tmp_path / "resume.orders")
         run_json("hand-over", old, new, "--draft")
         assert "text_file" in run_failing("hand-over", old, new)
-        assert run_json("status", old)["last_order_number"] == 2
+        assert len(list_orders(old)) == 2
         edit_run_file(
             new / "run.toml",
             text_file='"../export/dataset.bin"',

@@ -18,7 +18,13 @@ from roundledger.storage.local_files import write_record_file
 from roundledger.training.dataset import DEFAULT_CHUNK_BYTES
 from roundledger.training.registry import load_program
 from tests.cluster.support import DECODER_TRAINING, POLL_INTERVAL_SECONDS, start_test_run
-from tests.support.commands import TIMEOUT_SECONDS, run_failing, run_json, start_cluster
+from tests.support.commands import (
+    TIMEOUT_SECONDS,
+    list_orders,
+    run_failing,
+    run_json,
+    start_cluster,
+)
 from tests.support.runs import TEST_TEXT
 
 FIRST_CHUNK, STOP_CHUNK = 2, 9
@@ -257,7 +263,7 @@ def test_a_successor_cannot_train_on_excluded_data_again(tmp_path):
             await run_cli("data", "exclude", run_path, "--bytes", "8192-9000")
             error = await asyncio.to_thread(run_failing, "hand-over", run_path, next_path)
             assert "has excluded" in error
-            assert (await run_cli("status", run_path))["last_order_number"] == 1
+            assert len(await asyncio.to_thread(list_orders, run_path)) == 1
             text_path.write_bytes(TEST_TEXT[:8192] + TEST_TEXT[9001:])
             await run_cli("hand-over", run_path, next_path)
 

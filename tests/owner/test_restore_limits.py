@@ -147,6 +147,17 @@ def test_order_numbers_rise_across_repeated_restores(tmp_path):
     assert numbers == sorted(set(numbers))
 
 
+def test_a_snapshot_of_the_file_system_repeats_no_order_number(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.signing._identify_file", lambda path: "unchanged")
+    owner = create_small_run(tmp_path, replica_count=1)
+    snapshot = {path: path.read_bytes() for path in tmp_path.rglob("*.bin")}
+    lost = owner.sign_order(Pause())
+    for path, data in snapshot.items():
+        path.write_bytes(data)
+    time.sleep(0.01)
+    assert owner.sign_order(Pause()).body.sequence_number > lost.body.sequence_number
+
+
 @expect_failure("restored nodes cannot tell a lost order from one that was signed offline")
 def test_a_lost_order_is_refused_before_the_first_new_one(tmp_path):
     backup, order_path = lose_order(tmp_path)

@@ -7,13 +7,17 @@ import signal
 import subprocess
 import time
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
 from roundledger.cli.main import main
+from roundledger.cli.orders import query_cluster
 from roundledger.harness.processes import start_child
 from roundledger.owner.creation import create_run
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.orders import fetch_orders
 from roundledger.owner.settings import (
     ClusterSettings,
     RoundSettings,
@@ -91,6 +95,11 @@ def start_cluster(path):
         assert "error" not in report, report
         yield report
     assert (child.get_exit_status(), log_path.read_text()) == (0, "")
+
+
+def list_orders(path):
+    directory = RunDirectory(path)
+    return query_cluster(directory, partial(fetch_orders, run=directory.read_run()))
 
 
 def wait_for_status(path, condition):

@@ -303,8 +303,8 @@ class Owner:
             if is_copied or next_index > stored.invite_count:
                 next_index += _draw_skipped_count(self.run.manifest.recipe.program)
             last_number = max(stored.order_count, used.order_count if used else 0)
-            if may_be_restored and (used or is_copied):
-                # The ledger may be restored too, and anybody can submit the orders that it lost.
+            if order_count:
+                # A restore can leave no trace, and anybody can submit the orders that it lost.
                 last_number = max(last_number, time.time_ns() // 1_000_000)
             new = _Counters(next_index + invite_count, last_number + order_count)
             write_record_file(self._counters_path, "counters", new)
