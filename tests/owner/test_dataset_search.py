@@ -129,3 +129,9 @@ def test_many_patterns_are_searched_only_in_the_batches_that_can_hold_them(monke
     found = find_occurrences(WholeDataset(TEXT), [TEXT[start : start + 64] for start in starts])
     assert sorted(item.start for _, item in found) == list(starts)
     assert search.call_count < 3 * len(starts)
+
+
+def test_fragment_between_two_erased_ranges_implies_its_exact_range():
+    dataset = erase_chunks(TEXT, (ChunkRange(0, 3), ChunkRange(4, 8)))
+    found = find_occurrences(dataset, [TEXT[9000:20_000]], includes_erased=True)
+    assert set(found) == {(0, range(9000, 20_000))}

@@ -116,10 +116,11 @@ def _search_chunks(
                 spans.append((len(data) - _measure_fragment(tail, pattern[::-1], False), len(data)))
             for start, stop in (span for span in spans if span[0] < span[1]):
                 missing_bytes = (len(pattern) - (stop - start)) * includes_erased
-                if decode_chunk:
-                    missing_bytes *= MAX_TOKEN_EXPANSION
                 before, after = missing_bytes * (start == 0), missing_bytes * (stop == len(data))
+                if before and after:
+                    before, after = pattern.rfind(data), missing_bytes - pattern.find(data)
                 if decode_chunk:
+                    before, after = before * MAX_TOKEN_EXPANSION, after * MAX_TOKEN_EXPANSION
                     start = bisect_right(ends, start) * chunk_bytes
                     stop = (bisect_right(ends, stop - 1) + 1) * chunk_bytes
                 offset = first_index * chunk_bytes
