@@ -18,6 +18,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.orders import RemoveReferee
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.config import SERVER_IDENTITY_FILE
+from roundledger.server.health.certificate import ServerCertificate
 from tests.network.support import ECHO, Echo, start_http, wait_until
 from tests.network.test_tls import call_server
 from tests.support.commands import create_small_run, run_command, run_json, start_cluster
@@ -56,6 +57,18 @@ def test_owner_refuses_the_certificates_of_its_other_runs(tmp_path):
     path.write_bytes(RunAuthority(bytes(32), seed).issue_server_identity("replica-0", "127.0.0.1"))
     with pytest.raises(UnavailableError, match="belongs to another run"):
         call_server(create_server_context(path, path), directory.read_trust())
+    with pytest.raises(UnavailableError, match="belongs to another run"):
+        call_server(create_server_context(path, path), owner.create_invitations(1)[0].trust)
+
+
+def test_running_node_serves_a_new_generation_only_after_its_restart(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    path = tmp_path / "nodes/replica-0" / SERVER_IDENTITY_FILE
+    certificate = ServerCertificate(path, path)
+    reissue_server_identity(owner, "replica-0")
+    assert certificate._load_if_changed()
+    rotate_node_keys(owner, "referee-0")
+    assert not certificate._load_if_changed()
 
 
 def test_rotation_revokes_without_the_file_of_roots(tmp_path):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from roundledger.cli.orders import query_cluster
 from roundledger.client.session import Session
 from roundledger.network.tls import ServerTrust
-from roundledger.owner import handover
+from roundledger.owner import handover, parent_exclusions
 from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
 from roundledger.owner.orders import fetch_orders
@@ -33,6 +33,7 @@ from roundledger.protocol.takedowns import ChunkRange
 from roundledger.storage.settings_files import read_settings
 from tests.support.commands import (
     create_small_run,
+    list_orders,
     run_command,
     run_failing,
     run_json,
@@ -190,7 +191,8 @@ def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypat
     assert actions == {0: Probation(0, 30), 1: None, 3: Probation(3, 2)}
     (new / "nodes" / "replica-0" / "keys" / "invites.bin").unlink()
     with start_cluster(new):
-        assert run_json("pause", new)["orders"][0]["sequence_number"] == 3
+        run_json("pause", new)
+        assert len(list_orders(new)) == 3
         orders = query_cluster(Owner(new).directory, partial(fetch_orders, run=Owner(new).run))
     assert [order.body.action for order in orders[:2]] == [actions[0], actions[3]]
 
@@ -478,6 +480,17 @@ def test_reading_rounds_include_the_erased_part_of_a_document(old, tmp_path):
     run_json("data", "exclude", old, "--bytes", "9000-15999")
     run_json("data", "remove", old)
     assert list_reports() == expected
+
+
+def test_hand_over_refuses_the_certificates_that_its_parent_revoked(old, new, monkeypatch):
+    Owner(old).directory.revoke_certificates(revoked := {("replica-0", 1)})
+    run_json("hand-over", old, new)
+    Owner(new).directory.revoke_certificates({("replica-0", 2)})
+    connect = Mock(wraps=parent_exclusions.connect_run)
+    monkeypatch.setattr(parent_exclusions, "connect_run", connect)
+    with start_cluster(new):
+        assert_refused_before_the_end(new, new.with_name("third"), "no final round")
+    assert [call.kwargs["revoked"] for call in connect.call_args_list] == [revoked]
 
 
 def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):

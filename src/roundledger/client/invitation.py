@@ -61,7 +61,7 @@ class Invitation(Record, frozen=True):
 
     @property
     def trust(self) -> ServerTrust:
-        return ServerTrust(self.owner_key, self.system_roots)
+        return ServerTrust(self.owner_key, self.system_roots, run_id=self.run_id)
 
     @property
     def node_urls(self) -> dict[str, str]:

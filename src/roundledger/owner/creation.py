@@ -202,6 +202,7 @@ def create_run(
         # The same owner key certifies both runs of a hand-over.
         revoked = predecessor.owner.directory.read_revocations() if predecessor else frozenset()
         staged.revoke_certificates(revoked)
+        RunDirectory(staged.owner_path).revoke_certificates(revoked)  # Stays the parent's list.
         generation = max((item for _, item in revoked), default=0)
         issue_peer_identities(staged, hosts, {}, generation)
         issue_server_identities(staged, RunAuthority(run.run_id, owner_seed, generation), hosts)

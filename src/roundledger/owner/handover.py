@@ -1,6 +1,7 @@
 """Ends a run, and collects what its successor inherits: the checkpoint and the participants."""
 
 import asyncio
+import dataclasses
 from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import dataclass, field
@@ -14,6 +15,8 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.network.tls import CertificateId
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
 from roundledger.owner.excluded_documents import has_document_records, iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
@@ -152,8 +155,12 @@ class Predecessor:
                     "or name an earlier round with --round, and repeat the command"
                 ) from error
 
+    def _read_parent_revocations(self) -> frozenset[CertificateId]:
+        return RunDirectory(self.owner.directory.owner_path).read_revocations()
+
     async def _fetch_ancestry(self) -> Ancestry:
-        ancestry = await fetch_ancestry(self.owner.run.manifest, self.ancestors)
+        sources = dataclasses.replace(self.ancestors, revoked=self._read_parent_revocations())
+        ancestry = await fetch_ancestry(self.owner.run.manifest, sources)
         if ancestry.fork:
             self.report_progress(f"Skipped: {ancestry.fork}.")
         if (unchecked := ancestry.unchecked) and not self.skips_ancestors:
@@ -212,7 +219,10 @@ class Predecessor:
         inherited = ParentExclusions(
             self.skips_ancestors, "--skip-ancestors", saved=successor.fingerprints
         )
-        await inherited.ask_ancestors(self.owner.run.manifest, ancestry, self.ancestors.urls)
+        revoked = self._read_parent_revocations()
+        await inherited.ask_ancestors(
+            self.owner.run.manifest, ancestry, self.ancestors.urls, revoked
+        )
         successor.fingerprints.update(
             await inherited.check_dataset(
                 successor.dataset, successor.recipe, self.skips_exclusions

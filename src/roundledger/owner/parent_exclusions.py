@@ -106,12 +106,19 @@ class ParentExclusions:
             )
 
     async def ask_ancestors(
-        self, manifest: Manifest, ancestry: Ancestry, urls: Sequence[str] = ()
+        self,
+        manifest: Manifest,
+        ancestry: Ancestry,
+        urls: Sequence[str] = (),
+        revoked: frozenset[CertificateId] = frozenset(),
     ) -> None:
+        """`revoked` is of the nearest ancestor. Earlier ones have lower key generations."""
         for run in (item.run for item in ancestry.certificates):
-            ancestor = _Ancestor(run.manifest, run.run_id, [*urls, *manifest.parent_urls])
+            ancestor = _Ancestor(
+                run.manifest, run.run_id, [*urls, *manifest.parent_urls], revoked=revoked
+            )
             await self._ask_run(ancestor, is_required=False)
-            manifest = run.manifest
+            manifest, revoked = run.manifest, frozenset()
         if link := manifest.parent:
             self.notes.append(
                 f"Not checked: the exclusions and advisories of ancestor run {link.run_id.hex()}."

@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product, zip_longest
 
 from roundledger.client.connection import connect_run
+from roundledger.network.tls import CertificateId
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ForkError, RoundledgerError, VerificationError
@@ -31,6 +32,8 @@ class AncestorSources:
     owner_keys: Sequence[PublicKey] = ()
     # Set `Ancestry.fork` instead of raising it. The successor's own ledger is not affected.
     allows_fork: bool = False
+    # Of the nearest ancestor. Earlier ones have lower key generations.
+    revoked: frozenset[CertificateId] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -117,7 +120,7 @@ async def fetch_ancestry(
         if (parent := parent or held) is None:
             break
         certificates.append(parent)
-        manifest = parent.run.manifest
+        manifest, sources = parent.run.manifest, replace(sources, revoked=frozenset())
     return Ancestry(tuple(certificates), unchecked, fork)
 
 
@@ -136,7 +139,11 @@ async def _fetch_parent(
         notice = None
         with suppress(RoundledgerError):
             async with connect_run(
-                urls, owner_key, system_roots=True, retry_timeout_ms=ANCESTOR_RETRY_TIMEOUT_MS
+                urls,
+                owner_key,
+                system_roots=True,
+                revoked=sources.revoked,
+                retry_timeout_ms=ANCESTOR_RETRY_TIMEOUT_MS,
             ) as connection:
                 session, run = connection.session, connection.run
                 if run.run_id == link.run_id:

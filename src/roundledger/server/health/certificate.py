@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import NoReturn
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from roundledger.concurrency import wait_for_event
+from roundledger.network.certificates import identify_server_certificate
 from roundledger.network.tls import create_server_context
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.problems import ProblemRegistry
@@ -19,6 +21,11 @@ from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file
 EXPIRY_WARNING = timedelta(days=14)
 
 logger = logging.getLogger(__name__)
+
+
+def _has_other_generation(*certificates: x509.Certificate) -> bool:
+    names = (identify_server_certificate(item.public_bytes(Encoding.DER)) for item in certificates)
+    return len({name.generation for name in names if name.authority_name}) > 1
 
 
 class ServerCertificate:
@@ -54,10 +61,13 @@ class ServerCertificate:
             return False
         context = create_server_context(*self._paths)
         try:
-            self._leaf = x509.load_pem_x509_certificate(contents[0])
+            leaf = x509.load_pem_x509_certificate(contents[0])
         except ValueError as error:
             raise ConfigurationError(f"{self._paths[0]} holds no certificate: {error}") from error
-        self.context, self._contents = context, contents
+        # Clients would refuse the machines on which a rotation is not deployed yet.
+        if self._contents and _has_other_generation(leaf, self._leaf):
+            return False
+        self.context, self._contents, self._leaf = context, contents, leaf
         return True
 
     def _report_expiry(self, problems: ProblemRegistry) -> None:
