@@ -29,6 +29,8 @@ def _has_other_generation(*certificates: x509.Certificate) -> bool:
 
 
 class ServerCertificate:
+    _leaf: x509.Certificate
+
     def __init__(self, chain_path: Path, key_path: Path) -> None:
         self._paths = chain_path, key_path
         self._contents: list[bytes] = []
