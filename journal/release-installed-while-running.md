@@ -12,7 +12,7 @@ for the hash seed. A script gets an error that says to start it again.
 
 That restart also raised `AttributeError` without a standard output (`join >&-`), which the same test found.
 
-**Not covered.** A script that imports the plug-in itself and calls `join_run` after an installation, and a module that the
+**Not covered.** A script that imports the plug-in itself and calls `join_run` after an installation, and a compiled module or dependency that the
 plug-in first imports in the middle of a run.
 
 **Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
@@ -23,3 +23,9 @@ plug-in first imports in the middle of a run.
 An independent test of this fix had a volunteer convicted again. The record was kept by program name, so another name in the same package
 recorded the new files for the old module. A renamed class raised `AttributeError` instead. The record is now kept by package, and compared
 before the entry point is loaded. The test is `test_new_release_is_noticed_under_another_name`.
+
+## A late import
+
+The same test convicted a volunteer in the old run: the plug-in first imported a submodule after the next release was installed.
+A process now keeps the package's Python files in memory, and imports a changed or deleted one from there. Raising an error at that import was
+rejected, because it would surface inside the program's own operation. The test is `test_late_import_loads_the_release_of_the_start`.

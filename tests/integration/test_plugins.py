@@ -1,6 +1,7 @@
 """Plug-ins with mistakes, on real processes. Nobody is convicted, and status names the cause."""
 
 import asyncio
+import importlib
 import os
 import subprocess
 import sys
@@ -273,6 +274,20 @@ def test_new_release_is_noticed_under_another_name(tmp_path, install_plugin, ent
     assert has_release_changed(program_name)
     import_release(program_name)
     assert has_release_changed(program_name)
+
+
+@pytest.mark.parametrize("file_name", ["lazy.py", "lazy/__init__.py"])
+def test_late_import_loads_the_release_of_the_start(tmp_path, install_plugin, file_name):
+    install_plugin("100")
+    package = tmp_path / "site" / "toy"
+    (path := package / file_name).parent.mkdir(parents=True)
+    package.with_suffix(".py").rename(package / "__init__.py")
+    path.write_text("RELEASE = 1")
+    importlib.invalidate_caches()
+    import_release("toy")
+    path.write_text("RELEASE = 22")
+    importlib.import_module("toy.lazy")
+    assert sys.modules.pop("toy.lazy").RELEASE == 1
 
 
 def test_manifest_that_pins_no_release_still_verifies(install_plugin):

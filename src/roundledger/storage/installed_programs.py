@@ -13,6 +13,7 @@ from types import ModuleType
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.errors import VerificationError
+from roundledger.storage.pinned_imports import pin_sources
 from roundledger.training.program import Program
 from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class, is_built_in
 from roundledger.training.self_test import compute_program_digest, verify_program
@@ -32,8 +33,9 @@ def import_release(program_name: str) -> None:
     package_names = _list_package_names(program_name)
     is_stable = sources.items() <= _read_importable_sources(package_name).items()
     for name in package_names:
-        digest = _hash_packages(program_name, [name]) if is_stable else None
-        _imported_releases.setdefault(sys.modules[name], digest)
+        if (module := sys.modules[name]) not in _imported_releases:
+            pin_sources(module, _read_importable_sources(name))
+            _imported_releases[module] = _hash_packages(program_name, [name]) if is_stable else None
 
 
 def has_release_changed(program_name: str) -> bool:
