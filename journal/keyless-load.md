@@ -59,3 +59,7 @@ quarter, until the owner revokes them.
 
 **Tests.** Those from `test_slow_senders_at_many_addresses_leave_room_for_an_upload` to
 `test_slow_readers_at_many_addresses_leave_room_for_a_whole_reply`. One is expected to fail.
+
+**Behind a proxy.** An independent test of this fix got no upload past slow senders through nginx. One address stops at half of the
+limit, so the credential was never read. It is now read whenever the address has no room. Participants behind one address can
+therefore use the whole limit. The test is `test_transport_presents_its_credential`.

@@ -311,17 +311,18 @@ def test_slow_senders_do_not_delay_an_upload_without_a_credential(open_connectio
     assert run_without_stalls(upload_beside_slow_senders(open_connections, 1_000_000, "", ""))
 
 
-def test_transport_presents_its_credential(open_connections):
+@pytest.mark.parametrize("address", ["127.0.1.{}", "127.0.0.1"], ids=["direct", "behind a proxy"])
+def test_transport_presents_its_credential(open_connections, address):
     async def scenario():
         options, request = {"credential": build_credential(0)}, Echo(bytes(1_000_000))
         limits = {"max_upload_bytes": 10_000_000, "stall_timeout_ms": 10 * TIMEOUT_MS}
         async with start_http(transport_options=options, **limits) as fixture:
             for index in range(20):
-                open_connections(fixture.port, 1, UNFINISHED_UPLOAD, f"127.0.1.{1 + index}")
+                open_connections(fixture.port, 1, UNFINISHED_UPLOAD, address.format(1 + index))
             await wait_until(lambda: fixture.get_metric("requests_total") == 20)
-            assert await fixture.call(ECHO, request) == request
+            assert await fixture.call(ECHO, request, 10_000) == request
 
-    uvloop.run(scenario())
+    run_without_stalls(scenario())
 
 
 def test_slow_readers_at_many_addresses_leave_room_for_a_whole_reply(open_connections, caplog):

@@ -241,7 +241,7 @@ class HttpServer:
             share, limit_name = limits.small_body_share, "max_small_body_bytes"
         is_counted = body_bytes > BUFFER_BYTES
         holder = connection.address
-        if is_counted and share.is_nearly_full():
+        if is_counted and not share.has_capacity(holder):
             holder = self._identify_sender(connection)
         if is_counted and not await share.acquire(
             holder, body_bytes, timeout_ms=limits.settings.stall_timeout_ms
