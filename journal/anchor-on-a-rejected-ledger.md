@@ -15,3 +15,9 @@ other's state, and the referee still stayed out, which stopped finality.
 **Cost.** A new referee does not notice a restore that happens before it has seen a commit.
 
 **Test.** `test_followers_return_to_the_latest_ledger_from_a_rejected_one` in `tests/client/test_restores.py`.
+
+## That ledger confirmed an order
+
+An independent test of this fix had `revoke` confirmed while every aggregator rejected the ledger, and lost it with the original directories.
+A poll without an anchor counted as acceptance. It now counts only once that aggregator has checked the history, so a cold start
+also waits for that check. The test is `test_ledger_that_aggregators_without_anchors_reject_confirms_no_order`.

@@ -312,3 +312,16 @@ def test_lagging_aggregator_does_not_stay_on_wrongly_restored_replicas(starts_fi
         assert all(map(cluster.is_ready, cluster.node_names))
 
     cluster.loop.run(run_scenario())
+
+
+def test_ledger_that_aggregators_without_anchors_reject_confirms_no_order():
+    run = RestorableRun()
+
+    async def run_scenario():
+        await run.start_run()
+        await run.cluster.wait_for_state(lambda state: state.final_round >= 4)
+        run.restore_backup(is_replicas_only=True)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(run.submit_order(orders.Revoke((0,))), 15)
+
+    run.cluster.loop.run(run_scenario())

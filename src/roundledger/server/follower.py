@@ -202,7 +202,12 @@ class LedgerFollower:
         self, name: str, first_index: int | None, wait_ms: int, timeout_ms: int
     ) -> nodes.FollowReply:
         request = nodes.FollowRequest(
-            self._node_name, first_index, self.leadership_id, wait_ms, self._anchor.get_check()
+            self._node_name,
+            first_index,
+            self.leadership_id,
+            wait_ms,
+            self._anchor.get_check(),
+            self._anchor.is_provisional,
         )
         try:
             reply = await self._transport.call(

@@ -99,6 +99,8 @@ class FollowRequest(CheckedMessage, frozen=True):
     wait_ms: Unsigned
     # The request is invalid if the ledger does not contain this position.
     anchor: StateCheck | None = None
+    # The node has no stored anchor, and has yet to accept this ledger's history.
+    is_provisional: bool = False
 
 
 class FollowReply(CheckedReply, frozen=True):

@@ -52,7 +52,8 @@ class ForkGuard:
             self._acceptances.pop(request.node_name, None)
         else:
             self._anchors.pop(request.node_name, None)
-            self._acceptances[request.node_name] = self._find_latest_nonce()
+            if not request.is_provisional:
+                self._acceptances[request.node_name] = self._find_latest_nonce()
         self._polls.notify()
 
     def build_verification(self) -> Verification:
