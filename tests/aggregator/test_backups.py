@@ -158,3 +158,35 @@ async def test_a_short_disk_keeps_the_last_copy_of_a_sum():
     cluster.disks[0].get_free_bytes = lambda: 0
     await asyncio.sleep(30)
     assert read_backups(cluster, 0) == expected[:1]
+
+
+@run_simulated
+async def test_a_backup_is_evicted_only_if_the_archive_shows_its_round():
+    cluster = await archive_fakes(LARGE_HOST_COUNT, round_count=2, scrub_interval_ms=10**6)
+    expected = read_backups(cluster, 0)
+    delete_objects(cluster, "000000")
+    with cluster.archive.fail_requests(Random(1)):
+        cluster.disks[0].get_free_bytes = lambda: 0
+        await asyncio.sleep(30)
+    assert read_backups(cluster, 0) == expected
+    await asyncio.sleep(30)
+    assert read_backups(cluster, 0) == expected[:1]
+
+
+@pytest.mark.parametrize("fake_indexes", [{0}, {0, 1}])
+@run_simulated
+async def test_the_repair_of_many_lost_rounds_does_not_fill_the_disk(fake_indexes):
+    cluster = await archive_fakes(
+        LARGE_HOST_COUNT, fake_indexes, 12, stripe_groups=((0,),), parameter_count=4000
+    )
+    disk, store = cluster.disks[0], cluster.nodes[0].members[0].store
+    capacity_bytes = disk.get_used_bytes() + store.space.count_required_bytes(margin_rounds=4)
+    disk.get_free_bytes = lambda: capacity_bytes - disk.get_used_bytes()
+    cluster.archive.objects.clear()
+    for round_number in range(1, 13):
+        store.record_damage(round_number)
+    await asyncio.sleep(200)
+    assert "disk_space" not in cluster.list_problems(0)
+    assert not cluster.count_local_rounds(0)
+    assert store.incomplete_rounds == store.irreparable_rounds
+    assert bool(store.incomplete_rounds) == (len(fake_indexes) > 1)

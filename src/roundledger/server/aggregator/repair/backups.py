@@ -20,6 +20,10 @@ from roundledger.server.aggregator.repair.scrubber import (
     iterate_complete_rounds,
     wait_for_rate_limit,
 )
+from roundledger.server.aggregator.store.archived_rounds import (
+    ARCHIVE_BLOCK_BYTES,
+    format_block_name,
+)
 from roundledger.server.aggregator.store.backups import RangeReader
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
@@ -68,15 +72,30 @@ async def evict_backups(store: StripeStore) -> NoReturn:
         await asyncio.sleep(EVICTION_INTERVAL_MS / 1000)
         required_bytes = store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS)
         if store.space.free_bytes < required_bytes:
-            with suppress(StorageError):
+            with suppress(*RECOVERABLE_ERRORS):
                 # `space.free_bytes` is also 0 after a failed measurement.
                 free_bytes = await asyncio.to_thread(store.disk.get_free_bytes)
                 if free_bytes < required_bytes:
-                    # The archive may have lost these, or they hold a proved fake.
-                    exempt_rounds = store.incomplete_rounds | {
-                        item.slot.round_number for item in store.ledger.state.advisories
-                    }
-                    await store.backups.evict_oldest(required_bytes - free_bytes, exempt_rounds)
+                    byte_count = required_bytes - free_bytes
+                    await store.backups.evict_oldest(byte_count, partial(_may_evict, store))
+
+
+async def _may_evict(store: StripeStore, round_number: int) -> bool:
+    """Require every block in the archive, and no proved fake. An outage raises."""
+    advised_rounds: set[int] = {item.slot.round_number for item in store.ledger.state.advisories}
+    archive = store.archive
+    if not archive or round_number in store.incomplete_rounds or round_number in advised_rounds:
+        return False
+    index = await store.history.read_index(round_number)
+    for block_index, digest in enumerate(index.block_digests):
+        name = format_block_name(index.location, block_index)
+        info = await archive.client.inspect_object(archive.format_key(round_number, name))
+        if not (info and info.summary.digest == digest):
+            # This reports a loss for repair, and raises.
+            start = block_index * ARCHIVE_BLOCK_BYTES
+            archive.clear_cache()
+            await store.history.read_content(index, start, start + 1)
+    return True
 
 
 def _needs_backup(store: StripeStore, commit: StripeCommit) -> bool:

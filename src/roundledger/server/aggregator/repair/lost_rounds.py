@@ -53,7 +53,7 @@ class LostRoundRepairer:
             # A re-execution needs the weights of the round before.
             is_due = failure.attempt_count >= MIN_ATTEMPT_COUNT and number < next_round
             try:
-                if is_due or number == next_round:
+                if (is_due and self._may_start(number)) or number == next_round:
                     await self._recompute_round(number, failure)
             except RECOVERABLE_ERRORS as error:
                 errors[number] = str(error)
@@ -74,6 +74,22 @@ class LostRoundRepairer:
             self._problems.clear_problem("final_round_incomplete", subject=subject)
         if errors:
             raise UnavailableError(f"round {min(errors)}: {errors[min(errors)]}")
+
+    def _may_start(self, number: int) -> bool:
+        """A repair stores its round twice, so too many at once would leave no space to end one."""
+        store = self._store
+        started = self._keeper.failures.keys() & store.rounds.list_rounds()
+        if number in started or not started:
+            return True
+        return store.space.free_bytes >= store.space.count_required_bytes(2 * (len(started) + 1))
+
+    async def _delete_reexecuted(self, number: int) -> None:
+        """Without its fakes the round stays incomplete, so nothing else would free its segment."""
+        history = self._store.history
+        async with history.lock_round(number):
+            index = await history.find_index(number)
+            if index and index.location in ARCHIVED_LOCATIONS:
+                await self._store.rounds.retire(number)
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:
         store, error = self._store, failure.error
@@ -115,6 +131,8 @@ class LostRoundRepairer:
             return
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
             return  # With the restored updates, the keeper may derive the fake from the parity.
+        if number in store.irreparable_rounds:  # The keeper has tried the backup too.
+            await self._delete_reexecuted(number)
         store.irreparable_rounds.add(number)
         slot = missing[0].body.slot
         reason = "is false" if slot in fake_slots else "read removed data"

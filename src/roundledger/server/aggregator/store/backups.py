@@ -6,7 +6,7 @@ Its first record names the commit, and the others have a fixed size.
 
 import asyncio
 import re
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.protocol.api.stripes import ByteRange
@@ -105,14 +105,16 @@ class BackupStore:
         directory_index = commit.round_number // ROUNDS_PER_DIRECTORY
         self._first_directory_index = min(self._first_directory_index, directory_index)
 
-    async def evict_oldest(self, byte_count: int, exempt_rounds: Container[int]) -> None:
+    async def evict_oldest(
+        self, byte_count: int, may_evict: Callable[[int], Awaitable[bool]]
+    ) -> None:
         """Delete the oldest backups until `byte_count` bytes are freed, or none is left."""
         last_index = self._ledger.state.final_round // ROUNDS_PER_DIRECTORY
         for directory_index in range(self._first_directory_index, last_index + 1):
             self._first_directory_index = directory_index
             names = await self._history.list_names(directory_index * ROUNDS_PER_DIRECTORY)
             for name in sorted(names):
-                if (match := _BACKUP_NAME.fullmatch(name)) and int(match[1]) not in exempt_rounds:
+                if (match := _BACKUP_NAME.fullmatch(name)) and await may_evict(int(match[1])):
                     byte_count -= await asyncio.to_thread(self._disk.get_size, name)
                     await asyncio.to_thread(self._disk.delete_file, name)
                     self.evicted_count += 1
