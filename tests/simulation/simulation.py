@@ -4,7 +4,7 @@ import asyncio
 import gc
 import itertools
 import logging
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import cache
 from unittest.mock import patch
 
@@ -14,6 +14,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.digests import hash_values
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.orders import EndRun, Order, Revoke
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.server.referee.node import Referee
@@ -188,8 +189,13 @@ class Simulation(SimulatedCluster):
     def find_leader(self):
         """Return the name of the live replica that leads the highest term, or None."""
         logs = {name: self.nodes[name].log for name in self.replica_names if name in self.nodes}
-        leader_names = [name for name, log in logs.items() if log.is_leader]
-        return max(leader_names, key=lambda name: logs[name].term, default=None)
+        terms = {}
+        for name, log in logs.items():
+            # Such a replica sends nothing more, and exits at its own next read.
+            with suppress(CorruptMemoryError):
+                if log.is_leader:
+                    terms[name] = log.term
+        return max(terms, key=terms.get, default=None)
 
     async def submit_order(self, action):
         if isinstance(action, Revoke):
