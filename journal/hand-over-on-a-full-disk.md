@@ -7,6 +7,7 @@ documented, but exited with 1 when the run was handed over.
 
 **Fix.** It deletes those weights first. If the write still fails, it reports that and tries again until there is room.
 
-**Not covered.** If the owner replaces a successor and that deletion frees too little, `join` still exits with the write's error.
+The first version retried only at a hand-over, so `join` still exited if the owner replaced a successor and that deletion freed too little.
+Both now share the retries (`test_replacement_of_a_successor_waits_for_disk_space`).
 
 **Test.** `test_hand_over_frees_a_full_state_directory_or_waits` in `tests/client/test_succession.py`.

@@ -287,6 +287,22 @@ def test_hand_over_frees_a_full_state_directory_or_waits(servers, monkeypatch, f
     assert (servers.find_latest_run(), len(servers.failures)) == (FIRST.run_id, failure_count)
 
 
+@pytest.mark.parametrize("url", [URL_B, URL_C])
+def test_replacement_of_a_successor_waits_for_disk_space(servers, monkeypatch, url):
+    servers.follow_successor()
+    servers.runs, servers.handover_url = {URL_A: OLD_RUN, url: SECOND}, url
+    events = []
+
+    def write_unless_full(*arguments, **options):
+        if sum("No space left" in event.message for event in events) < 3:
+            raise ConfigurationError("No space left on device")
+        write_record_file(*arguments, **options)
+
+    monkeypatch.setattr("roundledger.client.state_directory.write_record_file", write_unless_full)
+    assert servers.join_run(on_event=events.append) == SECOND.run_id
+    assert len(list(servers.directory.glob("*.key"))) == 2
+
+
 def test_start_follows_without_the_old_run_s_release(servers):
     volunteer.verify_installed_program.side_effect = [VerificationError("another release"), None]
     assert servers.join_run() == FIRST.run_id

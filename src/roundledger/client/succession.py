@@ -86,14 +86,8 @@ async def follow_successor(
             if (latest := await _read_handover(invitation, state_directory)) is None:
                 return True
             handover = latest
-    while True:
-        try:
-            await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
-            return True
-        except (ConfigurationError, StorageError) as error:
-            if on_retry:
-                on_retry(error)
-        await asyncio.sleep(RETRY_DELAY_MS / 1000)
+    await _save_with_retries(state_directory, invitation, successor, on_retry)
+    return True
 
 
 @asynccontextmanager
@@ -134,11 +128,16 @@ class SuccessorWatcher:
     """Looks for the volunteer's run elsewhere, when `current`, one of `invitations`, fails."""
 
     def __init__(
-        self, state_directory: Path, invitations: list[Invitation], current: Invitation
+        self,
+        state_directory: Path,
+        invitations: list[Invitation],
+        current: Invitation,
+        on_retry: Callable[[Exception], None],
     ) -> None:
         self.check_requested = asyncio.Event()
         self._state_directory = state_directory
         self._current = current
+        self._on_retry = on_retry
         index = invitations.index(current)
         self._earlier, self._later = invitations[:index], invitations[index + 1 :]
         self._predecessor = invitations[index - 1] if index else None
@@ -223,7 +222,7 @@ class SuccessorWatcher:
         except RoundledgerError:
             return
         if successor.run_id != child.run_id:
-            await asyncio.to_thread(_verify_and_save, self._state_directory, parent, successor)
+            await _save_with_retries(self._state_directory, parent, successor, self._on_retry)
             raise SuccessorReplacedError(
                 f"the owner has replaced run {child.run_id.hex()} by run {successor.run_id.hex()}"
             )
@@ -269,6 +268,22 @@ async def _claim_invite(
     return replace(
         invitation, replica_urls=urls, run_id=run_id, invite=reply.invite, system_roots=system_roots
     )
+
+
+async def _save_with_retries(
+    state_directory: Path,
+    invitation: Invitation,
+    successor: Invitation,
+    on_retry: Callable[[Exception], None] | None,
+) -> None:
+    while True:
+        try:
+            await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
+            return
+        except (ConfigurationError, StorageError) as error:
+            if on_retry:
+                on_retry(error)
+        await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
 
 def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:

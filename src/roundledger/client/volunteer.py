@@ -212,7 +212,12 @@ async def _locate_run(
         await asyncio.to_thread(repair_links, state_directory, invitations)
         invitation = select_invitation(invitations, selected_id)
         candidates = [invitation] if run_id else invitations
-        watcher = SuccessorWatcher(state_directory, candidates, invitation)
+        watcher = SuccessorWatcher(
+            state_directory,
+            candidates,
+            invitation,
+            lambda error: on_event(RequestFailed(str(error))),
+        )
         key_path = get_key_path(state_directory, invitation)
         saved_key = await asyncio.to_thread(read_key, key_path)
         # A volunteer that has reached the run before waits out an outage; a new one reports it.
