@@ -10,6 +10,6 @@
 
 Evicting during an outage was rejected: a deleted bucket looks like an outage, and would cost every backup in turn.
 
-**Cost.** One small request per block and eviction. A disk that is full of backups delays new rounds while the archive is down. The check downloads no block, so it misses damage inside one.
+**Cost.** One small request per block and eviction. A disk that is full of backups delays new rounds while the archive is down. That check downloaded no block, so it [missed damage inside one](eviction-of-a-damaged-round.md).
 
-**Tests.** The last two of `tests/aggregator/test_backups.py`.
+**Tests.** The last three of `tests/aggregator/test_backups.py`.

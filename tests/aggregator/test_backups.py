@@ -173,6 +173,17 @@ async def test_a_backup_is_evicted_only_if_the_archive_shows_its_round():
     assert read_backups(cluster, 0) == expected[:1]
 
 
+@run_simulated
+async def test_a_backup_is_not_evicted_if_its_round_has_a_damaged_block():
+    cluster = await archive_fakes(LARGE_HOST_COUNT, round_count=2, scrub_interval_ms=10**6)
+    expected, objects = read_backups(cluster, 0), cluster.archive.objects
+    [key] = [key for key in objects if key.endswith("/0000000001/000000")]
+    objects[key] = bytes([objects[key][0] ^ 1]) + objects[key][1:]
+    cluster.disks[0].get_free_bytes = lambda: 0
+    await asyncio.sleep(30)
+    assert read_backups(cluster, 0) == expected[:1]
+
+
 @pytest.mark.parametrize("fake_indexes", [{0}, {0, 1}])
 @run_simulated
 async def test_the_repair_of_many_lost_rounds_does_not_fill_the_disk(fake_indexes):

@@ -34,7 +34,7 @@ from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
-from roundledger.storage.disk import StorageError
+from roundledger.storage.disk import DamagedRecordError, StorageError
 
 EVICTION_INTERVAL_MS = 500
 # Eviction starts this many rounds before the disk would delay a new one.
@@ -81,7 +81,7 @@ async def evict_backups(store: StripeStore) -> NoReturn:
 
 
 async def _may_evict(store: StripeStore, round_number: int) -> bool:
-    """Require every block in the archive, and no proved fake. An outage raises."""
+    """Require intact blocks in the archive, and no proved fake. A loss or an outage raises."""
     advised_rounds: set[int] = {item.slot.round_number for item in store.ledger.state.advisories}
     archive = store.archive
     if not archive or round_number in store.incomplete_rounds or round_number in advised_rounds:
@@ -89,12 +89,11 @@ async def _may_evict(store: StripeStore, round_number: int) -> bool:
     index = await store.history.read_index(round_number)
     for block_index, digest in enumerate(index.block_digests):
         name = format_block_name(index.location, block_index)
-        info = await archive.client.inspect_object(archive.format_key(round_number, name))
-        if not (info and info.summary.digest == digest):
-            # This reports a loss for repair, and raises.
-            start = block_index * ARCHIVE_BLOCK_BYTES
-            archive.clear_cache()
-            await store.history.read_content(index, start, start + 1)
+        try:
+            await archive.read_verified(index, name, digest, ARCHIVE_BLOCK_BYTES)
+        except (DamagedRecordError, NotFoundError):
+            store.record_damage(round_number)
+            raise
     return True
 
 
