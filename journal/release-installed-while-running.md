@@ -12,8 +12,11 @@ for the hash seed. A script gets an error that says to start it again.
 
 That restart also raised `AttributeError` without a standard output (`join >&-`), which the same test found.
 
-**Not covered.** A script that imports the plug-in itself and calls `join_run` after an installation, and a compiled module or dependency that the
-plug-in first imports in the middle of a run.
+**Open.** A script that imports the plug-in itself and calls `join_run` after an installation, and a compiled module or dependency that the
+plug-in first imports in the middle of a run. No fix was attempted. Python keeps no digest of an imported file, and refusing every plug-in that is already
+imported would break correct scripts. An extension module cannot be imported from memory, and no manifest names the dependencies.
+`test_new_release_is_noticed_after_a_script_has_imported_the_plugin` and `test_late_import_of_an_unpinned_module_loads_the_release_of_the_start`
+are expected to fail. The second uses bytecode in place of an extension module, which would need a compiler.
 
 **Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
 `test_command_starts_again_if_the_plugin_was_replaced_since_its_import` in `tests/client/test_succession.py`.

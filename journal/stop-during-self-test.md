@@ -9,6 +9,9 @@ step of a slot or an audit did the same.
 **Fix.** The commands print their summary first, give the threads 2 s, and then exit with 0. Every file of a volunteer already has
 to survive SIGKILL. A check between the self-test's steps would still wait for one whole step, and would not cover a plug-in.
 
-**Not covered.** An exit with an error or after a conviction still waits for a running step. No real GPU was used.
+No real GPU was used.
+
+**Open.** An exit with an error or after a conviction still waits for a running step. No fix was attempted: an error's message and exit status
+are produced only after that wait. `test_error_exit_does_not_wait_for_a_running_step` is expected to fail.
 
 **Test.** `test_stop_does_not_wait_for_the_self_test` in `tests/cli/test_volunteer_results.py`.

@@ -36,6 +36,17 @@ def stop_process(event, items):
 sys.addaudithook(stop_process)
 main()
 """
+FAIL_DURING_STEP = """
+import asyncio, threading
+from roundledger.cli.main import main
+from roundledger.client import volunteer
+async def fail_during_endless_step(*_):
+    asyncio.get_running_loop().run_in_executor(None, threading.Event().wait)
+    print("started", flush=True)
+    raise volunteer.ConfigurationError("injected failure")
+volunteer._locate_run = fail_during_endless_step
+main()
+"""
 STOP_DURING_SELF_TEST = """
 import os, signal, threading
 from unittest.mock import AsyncMock, Mock
@@ -198,3 +209,15 @@ def test_stop_does_not_wait_for_the_self_test(invitation, tmp_path, options):
     command = [sys.executable, "-c", STOP_DURING_SELF_TEST, *arguments]
     output = subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=60).stdout
     assert json.loads(output.splitlines()[-1])["outcome"] == "stopped"
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it joins its threads")
+def test_error_exit_does_not_wait_for_a_running_step(invitation, tmp_path):
+    arguments = ["join", format_invitation(invitation), "--state-directory", tmp_path]
+    command = [sys.executable, "-c", FAIL_DURING_STEP, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "started\n"
+            assert process.wait(timeout=10) != 0
+        finally:
+            process.kill()

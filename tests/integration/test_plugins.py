@@ -3,6 +3,7 @@
 import asyncio
 import importlib
 import os
+import py_compile
 import subprocess
 import sys
 import time
@@ -288,6 +289,38 @@ def test_late_import_loads_the_release_of_the_start(tmp_path, install_plugin, fi
     path.write_text("RELEASE = 22")
     importlib.import_module("toy.lazy")
     assert sys.modules.pop("toy.lazy").RELEASE == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing recorded that import")
+def test_new_release_is_noticed_after_a_script_has_imported_the_plugin(tmp_path, install_plugin):
+    install_plugin("101 if round_number == 3 else 100")
+    source = (source_path := tmp_path / "site" / "toy.py").read_text()
+    install_plugin("100")
+    importlib.import_module("toy")
+    source_path.write_text(source)
+    import_release("toy")
+    assert has_release_changed("toy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its Python files are pinned")
+@pytest.mark.parametrize("module_name", ["toy_dependency", "toy.compiled"])
+def test_late_import_of_an_unpinned_module_loads_the_release_of_the_start(
+    tmp_path, install_plugin, module_name
+):
+    install_plugin("100")
+    (package := tmp_path / "site" / "toy").mkdir()
+    package.with_suffix(".py").rename(package / "__init__.py")
+
+    def install_modules(source):
+        (path := package.with_name("toy_dependency.py")).write_text(source)
+        py_compile.compile(path, package / "compiled.pyc", doraise=True)
+        importlib.invalidate_caches()
+
+    install_modules("RELEASE = 1")
+    import_release("toy")
+    install_modules("RELEASE = 22")
+    importlib.import_module(module_name)
+    assert sys.modules.pop(module_name).RELEASE == 1
 
 
 def test_manifest_that_pins_no_release_still_verifies(install_plugin):
