@@ -19,3 +19,8 @@ takes the later one, and `resume` in the successor brings it back.
 A later independent test stopped the restored run for 35 s. Its volunteers moved to the paused successor and never returned, because only
 a start applied the rule. A volunteer that finds its run paused now repeats the check for as long as the pause lasts.
 The test is `test_volunteer_returns_from_a_paused_successor_after_an_outage_of_the_restored_run`.
+
+## A pause after the restore
+
+Another independent test resumed the restored run first, and paused the successor afterwards. Its running volunteers stayed, because only a failed request started the check.
+A poll that reports a pause now does too. The test is `test_pause_of_a_successor_returns_its_volunteer_to_a_restored_run`.

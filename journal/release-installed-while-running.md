@@ -12,10 +12,10 @@ for the hash seed. A script gets an error that says to start it again.
 
 That restart also raised `AttributeError` without a standard output (`join >&-`), which the same test found.
 
-**Open.** A script that imports the plug-in itself and calls `join_run` after an installation, and a compiled module or dependency that the
-plug-in first imports in the middle of a run. No fix was attempted. Python keeps no digest of an imported file, and refusing every plug-in that is already
-imported would break correct scripts. An extension module cannot be imported from memory, and no manifest names the dependencies.
-`test_new_release_is_noticed_after_a_script_has_imported_the_plugin` and `test_late_import_of_an_unpinned_module_loads_the_release_of_the_start`
+**Open.** A script that imports the plug-in itself and calls `join_run` after an installation, and a dependency, or a compiled module under an unchanged
+version, that is replaced before the plug-in first imports it. No fix was attempted. Python keeps no digest of an imported file, and refusing every plug-in that is already
+imported would break correct scripts. Compiled files differ between platforms, and no manifest names the dependencies.
+`test_new_release_is_noticed_after_a_script_has_imported_the_plugin` and `test_replacement_of_an_unpinned_module_is_noticed`
 are expected to fail. The second uses bytecode in place of an extension module, which would need a compiler.
 
 **Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
@@ -30,5 +30,15 @@ before the entry point is loaded. The test is `test_new_release_is_noticed_under
 ## A late import
 
 The same test convicted a volunteer in the old run: the plug-in first imported a submodule after the next release was installed.
-A process now keeps the package's Python files in memory, and imports a changed or deleted one from there. Raising an error at that import was
-rejected, because it would surface inside the program's own operation. The test is `test_late_import_loads_the_release_of_the_start`.
+
+**What failed.** The first fix kept the package's Python files in memory, and imported a changed one from there. A further independent test showed that
+it missed data files, broke `importlib.resources`, and let Numba cache the old code under the new file's name, which convicted the volunteer in the successor. It was undone.
+
+**Fix.** After each computation, a volunteer compares the distribution's metadata and the package's Python files with those of its start. Once they have differed, it
+signs no update, pass, challenge or move, and waits for the hand-over. With only that, a referee with such an installation convicted an honest host on real processes.
+It now makes the same check, also after its workers' replies, and restarts.
+
+**Cost.** It reads those files once per computation, and contributes nothing between the installation and the hand-over. The check misses an installation that is undone before it runs,
+and one that changes neither the metadata nor a Python file.
+
+**Tests.** `test_installation_during_a_run_stops_the_signing_of_results`, `test_referee_returns_no_result_after_an_installation` and `test_release_guard_still_raises_after_the_files_are_restored`.

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client import node_urls, succession, volunteer
+from roundledger.client.events import ProgressChanged
 from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import (
     create_key,
@@ -237,6 +238,20 @@ def test_volunteer_returns_from_a_paused_successor_after_an_outage_of_the_restor
     servers.runs = {URL_B: FIRST}
     with pytest.raises(succession.OtherRunActiveError, match=f"for run {OLD_RUN.run_id.hex()}"):
         servers.join_run(70, end_outage_later)
+
+
+def test_pause_of_a_successor_returns_its_volunteer_to_a_restored_run(servers, monkeypatch):
+    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
+
+    def pause_successor():
+        servers.paused_runs = [FIRST]
+        event = ProgressChanged(0, None, 0, 0, False, "the owner has paused the run")
+        create.call_args.kwargs["on_event"](event)
+
+    servers.follow_successor()
+    servers.training_runs = [OLD_RUN, FIRST]
+    with pytest.raises(succession.OtherRunActiveError, match=f"for run {OLD_RUN.run_id.hex()}"):
+        servers.join_run(30, pause_successor)
 
 
 def test_start_follows_a_new_hand_over_of_an_earlier_ancestor(servers):

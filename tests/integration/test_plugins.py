@@ -9,10 +9,12 @@ import sys
 import time
 from contextlib import ExitStack, suppress
 from functools import partial
+from random import Random
 from unittest.mock import Mock, patch
 
 import pytest
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
 from roundledger.client.invitation import format_invitation
 from roundledger.client.worker import LENGTH_BYTES, Setup, VerifyProgram, WorkerRequest
@@ -26,9 +28,12 @@ from roundledger.owner.settings import (
     TrainingSettings,
 )
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, VerificationError
 from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
+from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage.installed_programs import (
+    ReleaseGuard,
     compute_installed_digest,
     compute_release_digest,
     has_release_changed,
@@ -277,18 +282,51 @@ def test_new_release_is_noticed_under_another_name(tmp_path, install_plugin, ent
     assert has_release_changed(program_name)
 
 
-@pytest.mark.parametrize("file_name", ["lazy.py", "lazy/__init__.py"])
-def test_late_import_loads_the_release_of_the_start(tmp_path, install_plugin, file_name):
+def test_installation_during_a_run_stops_the_signing_of_results(tmp_path, install_plugin):
     install_plugin("100")
-    package = tmp_path / "site" / "toy"
-    (path := package / file_name).parent.mkdir(parents=True)
-    package.with_suffix(".py").rename(package / "__init__.py")
-    path.write_text("RELEASE = 1")
-    importlib.invalidate_caches()
+    owner = create_toy_run(path := tmp_path / "run")
+
+    def has_refused_or_convicted(status):
+        log_text = (path / "volunteers.log").read_text()
+        return "no result is signed" in log_text or status["conviction_count"]
+
+    with start_cluster(path), ExitStack() as stack:
+        volunteers = [stack.enter_context(start_volunteer(path, owner)) for _ in range(HOST_COUNT)]
+        wait_for_finality(path, 1)
+        (tmp_path / "site" / "toy-1.dist-info" / "METADATA").write_text("Version: 2\n")
+        assert wait_for_status(path, has_refused_or_convicted)["conviction_count"] == 0
+        assert [item.get_exit_status() for item in volunteers] == [None] * HOST_COUNT
+
+
+def test_referee_returns_no_result_after_an_installation(tmp_path, install_plugin):
+    install_plugin("100")
+    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+
+    def install_during_computation():
+        yield 1, None
+        (tmp_path / "site" / "toy-1.dist-info" / "METADATA").write_text("Version: 2\n")
+
+    async def compute_result():
+        engine = ComputeEngine()
+        await Evaluator(context, RefereeSettings(), engine, Mock(), Mock()).run_self_test()
+        await engine.run_computation(Mock(purpose=0), install_during_computation())
+
+    with pytest.raises(CorruptMemoryError, match="no result is signed"):
+        asyncio.run(compute_result())
+
+
+def test_release_guard_still_raises_after_the_files_are_restored(tmp_path, install_plugin):
+    install_plugin("100")
     import_release("toy")
-    path.write_text("RELEASE = 22")
-    importlib.import_module("toy.lazy")
-    assert sys.modules.pop("toy.lazy").RELEASE == 1
+    guard, source = ReleaseGuard("toy"), (path := tmp_path / "site" / "toy.py").read_text()
+    guard.verify_unchanged()
+    path.unlink()
+    with pytest.raises(VerificationError, match="cannot read"):
+        guard.verify_unchanged()
+    for text in (source + "RELEASE = 2", source):
+        path.write_text(text)
+        with pytest.raises(VerificationError, match="no result is signed"):
+            guard.verify_unchanged()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing recorded that import")
@@ -304,9 +342,7 @@ def test_new_release_is_noticed_after_a_script_has_imported_the_plugin(tmp_path,
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its Python files are pinned")
 @pytest.mark.parametrize("module_name", ["toy_dependency", "toy.compiled"])
-def test_late_import_of_an_unpinned_module_loads_the_release_of_the_start(
-    tmp_path, install_plugin, module_name
-):
+def test_replacement_of_an_unpinned_module_is_noticed(tmp_path, install_plugin, module_name):
     install_plugin("100")
     (package := tmp_path / "site" / "toy").mkdir()
     package.with_suffix(".py").rename(package / "__init__.py")
@@ -318,9 +354,13 @@ def test_late_import_of_an_unpinned_module_loads_the_release_of_the_start(
 
     install_modules("RELEASE = 1")
     import_release("toy")
+    guard = ReleaseGuard("toy")
     install_modules("RELEASE = 22")
     importlib.import_module(module_name)
-    assert sys.modules.pop(module_name).RELEASE == 1
+    release = sys.modules.pop(module_name).RELEASE
+    with suppress(VerificationError):
+        guard.verify_unchanged()
+        assert release == 1
 
 
 def test_manifest_that_pins_no_release_still_verifies(install_plugin):

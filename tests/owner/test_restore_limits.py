@@ -158,6 +158,18 @@ def test_a_snapshot_of_the_file_system_repeats_no_order_number(tmp_path, monkeyp
     assert owner.sign_order(Pause()).body.sequence_number > lost.body.sequence_number
 
 
+@expect_failure("the backup lacks the number that the wrong clock gave")
+def test_order_numbers_rise_across_a_restore_after_the_clock_was_ahead(tmp_path, monkeypatch):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    restored = Owner(shutil.copytree(tmp_path / "run", tmp_path / "backup"))
+    future_ns = time.time_ns() + 86_400 * 10**9
+    with monkeypatch.context() as patches:
+        patches.setattr(time, "time_ns", lambda: future_ns)
+        owner.sign_order(Pause())
+    lost = owner.sign_order(Pause())
+    assert restored.sign_order(Pause()).body.sequence_number > lost.body.sequence_number
+
+
 @expect_failure("restored nodes cannot tell a lost order from one that was signed offline")
 def test_a_lost_order_is_refused_before_the_first_new_one(tmp_path):
     backup, order_path = lose_order(tmp_path)

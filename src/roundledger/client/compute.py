@@ -96,6 +96,8 @@ class ComputeEngine:
         self.rank_job: Callable[[ComputeJob], Rank] = lambda job: (job.purpose,)
         # Emulates a slower device: the seconds that one whole contribution takes for a job.
         self.pace: Callable[[ComputeJob], float] | None = None
+        # Runs on a thread after each computation. Its exception replaces the result.
+        self.verify_environment: Callable[[], None] | None = None
         self._max_running_count = max(1, thread_count)
         self._duty_cycle = duty_cycle
         self._is_inline: bool = parent._is_inline if parent else thread_count == 0
@@ -117,10 +119,13 @@ class ComputeEngine:
         self._waiting_tasks.append(task)
         self.reschedule_jobs()
         try:
-            return await result
+            value = await result
         except asyncio.CancelledError:
             self.reschedule_jobs()
             raise
+        if self.verify_environment:
+            await asyncio.to_thread(self.verify_environment)
+        return value
 
     def estimate_speed(self) -> Speed:
         """Return the median of the recent executions, or zeros before the first."""

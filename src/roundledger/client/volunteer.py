@@ -12,7 +12,12 @@ from typing import NamedTuple
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
+from roundledger.client.events import (
+    DisputeJoined,
+    ParticipantEvent,
+    ProgressChanged,
+    RequestFailed,
+)
 from roundledger.client.hash_seeds import (
     has_pinned_hash_seed,
     restart_command,
@@ -55,6 +60,7 @@ from roundledger.protocol.signatures import SigningKey
 from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import (
+    create_release_guard,
     has_release_changed,
     import_release,
     verify_installed_program,
@@ -154,6 +160,8 @@ async def join_run(
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
         )
+        if guard := create_release_guard(program_name):
+            engine.verify_environment = guard.verify_unchanged
         transport = HttpTransport(
             {},
             invitation.trust,
@@ -174,6 +182,9 @@ async def join_run(
         def handle_event(event: ParticipantEvent) -> None:
             if isinstance(event, RequestFailed | DisputeJoined):
                 url_follower.refresh_requested.set()
+                watcher.check_requested.set()
+            # Duties carry only the blocker's message. The watcher reads its code.
+            elif isinstance(event, ProgressChanged) and "paused" in (event.waiting_for or ""):
                 watcher.check_requested.set()
             on_event(event)
 

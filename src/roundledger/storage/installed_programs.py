@@ -13,7 +13,6 @@ from types import ModuleType
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.errors import VerificationError
-from roundledger.storage.pinned_imports import pin_sources
 from roundledger.training.program import Program
 from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class, is_built_in
 from roundledger.training.self_test import compute_program_digest, verify_program
@@ -33,9 +32,8 @@ def import_release(program_name: str) -> None:
     package_names = _list_package_names(program_name)
     is_stable = sources.items() <= _read_importable_sources(package_name).items()
     for name in package_names:
-        if (module := sys.modules[name]) not in _imported_releases:
-            pin_sources(module, _read_importable_sources(name))
-            _imported_releases[module] = _hash_packages(program_name, [name]) if is_stable else None
+        digest = _hash_packages(program_name, [name]) if is_stable else None
+        _imported_releases.setdefault(sys.modules[name], digest)
 
 
 def has_release_changed(program_name: str) -> bool:
@@ -49,6 +47,41 @@ def has_release_changed(program_name: str) -> bool:
     return any(
         _has_package_changed(program_name, name) for name in _list_package_names(program_name)
     )
+
+
+class ReleaseGuard:
+    """Detects an installation during a run, whose files an imported plug-in could load late."""
+
+    def __init__(self, program_name: str) -> None:
+        self._program_name = program_name
+        self._distribution = entry_points(group=ENTRY_POINT_GROUP)[program_name].dist
+        self._package_names = _list_package_names(program_name)
+        self._expected_files = self._read_files()
+        self._has_changed = has_release_changed(program_name)
+
+    def verify_unchanged(self) -> None:
+        """After one change this always raises, because the process keeps what it has loaded."""
+        name = self._program_name
+        try:
+            if self._read_files() != self._expected_files:
+                self._has_changed = True
+        except OSError as error:
+            raise VerificationError(
+                f"cannot read the files of program {name!r}: {error}"
+            ) from error
+        if self._has_changed:
+            raise VerificationError(
+                f"the installed release of program {name!r} has changed, so no result is signed; "
+                "wait for the hand-over, or install the run's release and start again"
+            )
+
+    def _read_files(self) -> tuple[str | None, list[dict[str, bytes]]]:
+        metadata = self._distribution.read_text("METADATA") if self._distribution else None
+        return metadata, [_read_sources(name) for name in self._package_names]
+
+
+def create_release_guard(program_name: str) -> ReleaseGuard | None:
+    return None if is_built_in(program_name) else ReleaseGuard(program_name)
 
 
 def _has_package_changed(program_name: str, package_name: str) -> bool:

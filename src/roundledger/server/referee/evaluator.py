@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
+from functools import partial
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.client.context import RunResources
@@ -15,14 +16,18 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.takedowns import Exclusion, merge_exclusions, select_exclusions
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
-from roundledger.storage.installed_programs import verify_installed_program
+from roundledger.storage.installed_programs import (
+    ReleaseGuard,
+    create_release_guard,
+    verify_installed_program,
+)
 from roundledger.training.dataset import Dataset, list_chunk_indexes
 from roundledger.training.exclusions import ChunkMap, reads_chunks
 from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
@@ -37,6 +42,14 @@ logger = logging.getLogger(__name__)
 
 class NoResultError(RoundledgerError):
     """The program gives no single result for a slot, on a machine that passes its self-test."""
+
+
+def _verify_release(guard: ReleaseGuard) -> None:
+    try:
+        guard.verify_unchanged()
+    except VerificationError as error:
+        # Only a restart discards what this process and its workers have loaded since.
+        raise CorruptMemoryError(str(error)) from error
 
 
 class Evaluator:
@@ -87,6 +100,15 @@ class Evaluator:
     async def run_self_test(self) -> None:
         program_digest = self._run.manifest.program_digest
         await asyncio.to_thread(verify_installed_program, self.resources.program, program_digest)
+        if not self._engine.verify_environment and (
+            guard := create_release_guard(self._run.manifest.recipe.program.name)
+        ):
+            self._engine.verify_environment = partial(_verify_release, guard)
+
+    async def verify_release(self) -> None:
+        """Call after a worker's reply, because a worker reads the same files of a plug-in."""
+        if self._engine.verify_environment:
+            await asyncio.to_thread(self._engine.verify_environment)
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
         """Execute `slot` once. Only an equal result of somebody else confirms this one."""
@@ -168,6 +190,7 @@ class Evaluator:
         # A worker's failure waits for the local execution, which discards damaged inputs.
         failures: list[ExecutionFailedError] = []
         outcomes = await run_concurrently(map(compute_outcome, range(1 + confirmation_count)))
+        await self.verify_release()
         for failure in failures:
             if not failure.is_program_defect:
                 raise failure

@@ -189,6 +189,7 @@ class Judge:
                 # The owner may have to erase that data, and nothing leaves the ledger.
                 raise VerificationError(f"the proof about {operation.name!r} holds training data")
             await self._confirmer.verify_proof(program, proof, public_keys[proof.party_index])
+            await self._evaluator.verify_release()
         return game
 
     async def _obtain_results(self, case: Case) -> list[SlotResult]:
