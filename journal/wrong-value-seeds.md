@@ -10,4 +10,15 @@ Seeds 30,000,000 to 30,003,999 ran with `--check-history`: 2,000 of `wrong_cache
 [early reveals](confirmed-reveals.md). The shared machine had no time for 10,000, and at the earlier rate of one failure in 5,000,
 4,000 clean seeds prove little.
 
+Later batches, also with `--check-history`, each ran on the then latest commit:
+
+| Seeds | Features | Failures |
+|---|---|---|
+| At least 8,750, from 31,000,000 and 32,000,000 on | The three above | 31004577, an error of the checker. 32001096, where a wrong round number stopped the referee |
+| 20,500, from 33,000,000 on; the last 9,000 on 611d5ac or later | Half of them those three, the others any | 33006998, where a peer's short range crashed an aggregator. 33014900, an error of the simulator |
+
+All four are fixed. In the last, the simulator looked for the leader by reading a corrupted term, so the guard's error reached the
+simulator before the replica. It now skips such a replica, which exits at its own next read.
+Two faults of the product in about 30,000 seeds suggest that more remain.
+
 Settings, keys, the manifest and the counters of consensus have [their own checks](wrong-counters.md).
