@@ -4,6 +4,7 @@ import asyncio
 import importlib
 import os
 import py_compile
+import select
 import subprocess
 import sys
 import time
@@ -285,10 +286,12 @@ def test_new_release_is_noticed_under_another_name(tmp_path, install_plugin, ent
 def test_installation_during_a_run_stops_the_signing_of_results(tmp_path, install_plugin):
     install_plugin("100")
     owner = create_toy_run(path := tmp_path / "run")
+    output = bytearray()
 
     def has_refused_or_convicted(status):
-        log_text = (path / "volunteers.log").read_text()
-        return "no result is signed" in log_text or status["conviction_count"]
+        for pipe in select.select([item.stdout for item in volunteers], [], [], 0)[0]:
+            output.extend(os.read(pipe.fileno(), 2**16))
+        return b"no result is signed" in output or status["conviction_count"]
 
     with start_cluster(path), ExitStack() as stack:
         volunteers = [stack.enter_context(start_volunteer(path, owner)) for _ in range(HOST_COUNT)]
