@@ -19,4 +19,17 @@ The same comparison followed the later fixes, on another such machine:
 | 6144b15 | 0.439, 0.390, 0.415, 0.460 | 0.427 | 0.75 to 0.82 |
 
 The median is now 11% higher, and all four pairs were slower. No fix was timed alone.
-Goodput, rollbacks and 6,000 hosts were not measured again.
+
+## Goodput
+
+`roundledger loadtest scenarios/fleet.toml` ran alternately on such a machine. The first comparison showed
+[stalls after convictions](shared-recounts.md). This one followed their fix. Its time limit ended it after two of three pairs.
+
+| Commit | Goodput | Round rate | Due slots lost | Longest round, s | p99 of a certificate's read, s | Median finality lag, s |
+|---|---|---|---|---|---|---|
+| df44774 | 0.984, 0.981 | 0.986, 0.983 | 124, 120 | 4.5, 4.4 | 0.12, 0.06 | 16.5, 16.4 |
+| 45f7065 | 0.950, 0.927 | 0.966, 0.942 | 871, 816 | 5.7, 6.0 | 0.12, 0.21 | 18.5, 18.2 |
+
+The stalls are gone, but goodput is 0.03 to 0.05 lower than the release's, and misses the target of 0.97. The cause of the
+remainder was not isolated. One untested guess is the auditor's second execution before a challenge, which delays each conviction.
+The rollback benchmark and 6,000 hosts were not measured again.
