@@ -21,5 +21,5 @@ only now, and restored nodes must accept that. The manual says to issue an order
 **Tests.** `test_first_order_after_a_restore_supersedes_the_lost_ones` and `test_order_numbers_rise_across_repeated_restores`.
 `test_a_lost_order_is_refused_before_the_first_new_one` is expected to fail.
 
-**Open.** A third independent test signed one order after the backup with the clock two hours ahead. The counter stayed in the future, so after a restore a lost order
-overturned a new one. No fix was attempted: nothing that is restored knows that number. `test_order_numbers_rise_across_a_restore_after_the_clock_was_ahead` is expected to fail.
+**Later.** A third independent test signed one order after the backup with the clock two hours ahead. The counter stayed in the future, so after a restore a lost order
+overturned a new one. [Authorizations](order-authorizations.md) closed that for readers, and also the time before the first new order: the argument above holds only for order files.

@@ -25,7 +25,7 @@ command errs towards refusing, and a new `amend keys` always works.
 
 An independent test then showed that numbers mislead after a restore of `owner/`. A new rotation, signed while no replica answered, had a
 lower number than an old one, so its beacon was skipped and the leaked chain stayed active. A secret that is signed with restored
-counters is now recorded, and gets its age when the counters next meet the ledger's.
+counters is now recorded, and gets its age when the counters next meet the ledger's. That [caused another bug](age-of-restored-rotations.md), and was replaced.
 
 An error after a file's first order now names what was applied. `amend keys` prints what it cannot replace. It words that
 conditionally, because only the server's `node.toml` tells whether the node has an archive or its own certificate.

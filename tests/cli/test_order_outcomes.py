@@ -259,3 +259,24 @@ def test_rotation_that_restored_counters_numbered_is_still_the_newest(path, tmp_
     run_json("submit", path, newer_path, "--sign-again")
     assert "for good" in run_failing("submit", path, older_path, "--sign-again")
     assert list_keys(path) == [first, newer] and len(list_actions(path, orders.ReplaceBeacon)) == 2
+
+
+@pytest.mark.parametrize("node_name", ["replica-0", "replica-1"])
+def test_rotation_of_a_copied_directory_replaces_no_later_secret(tmp_path, node_name):
+    path = create_small_run(tmp_path / "run", replica_count=3).directory.path
+
+    def restore_owner_directory(name):
+        shutil.rmtree(path / "owner")
+        shutil.copytree(tmp_path / name, path / "owner")
+
+    shutil.copytree(path / "owner", tmp_path / "offline")
+    restore_owner_directory("offline")
+    with patch("roundledger.owner.requests.refresh_counters", side_effect=UnavailableError("down")):
+        older_path, _ = create_rotation(path, "older")
+        shutil.copytree(path / "owner", tmp_path / "backup")
+        run_json("amend", "keys", path, node_name, "--output", tmp_path / "newer")
+    with start_cluster(path):
+        run_json("submit", path, tmp_path / "newer")
+        restore_owner_directory("backup")
+        assert "nothing was submitted" in run_failing("submit", path, older_path, "--sign-again")
+        assert len(list_keys(path)) == 1

@@ -13,6 +13,7 @@ from roundledger.protocol.certificates import Cosigned, LedgerNotice
 from roundledger.protocol.enrollment import Redemption
 from roundledger.protocol.entries import Command, Entry
 from roundledger.protocol.manifest import UnsupportedManifest
+from roundledger.protocol.order_authorization import OrderAuthorization
 from roundledger.protocol.orders import Action
 from roundledger.protocol.signatures import Signed
 from roundledger.server.config import _KeyFile
@@ -40,6 +41,7 @@ ROOTS_BY_TITLE = {
     ),
     "Owner records": (
         _OrderFile,
+        OrderAuthorization,
         _KeyFile,
         BeaconChain,
         _Counters,

@@ -278,6 +278,7 @@ def save_orders(
     from roundledger.owner.signing import write_order_file
 
     orders = [owner.sign_order(action) for action in actions]
+    owner.save_order_number()
     write_order_file(output, orders)
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)

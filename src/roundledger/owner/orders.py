@@ -10,6 +10,7 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.order_authorization import AuthorizedOrder, split_authorization
 from roundledger.protocol.orders import Action, Order, Reinstate
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -73,10 +74,10 @@ async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
 
 async def _send_order(session: Session, order: Signed[Order]) -> None:
     transport = _CountingTransport(session.transport)
+    order, authorization = split_authorization(order)
+    request = OrderRequest(AuthorizedOrder(order.body, order.signature), authorization)
     try:
-        await session.call(
-            session.replica_names, SUBMIT_ORDER, OrderRequest(order), transport=transport
-        )
+        await session.call(session.replica_names, SUBMIT_ORDER, request, transport=transport)
     except InvalidRequestError as error:
         if transport.call_count > 1:
             raise _PartialRefusalError(str(error)) from error

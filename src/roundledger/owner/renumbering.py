@@ -49,14 +49,25 @@ def _find_replacement(
 ) -> Signed[Order] | None:
     """Return an order that has replaced the secret of `order`, or activated a newer secret."""
     original_numbers, is_applied = owner.read_original_numbers(), False
-    own_number = original_numbers.get(order.action, order.sequence_number)
+    own_number = original_numbers.get(order.action) or order.sequence_number
     for item in applied:
-        number = original_numbers.get(item.body.action, item.body.sequence_number)
+        number = original_numbers.get(item.body.action) or item.body.sequence_number
         is_later = is_applied or number > own_number
         if is_later and _replaces_secret(item.body.action, order.action):
             return item
         is_applied |= item.body.action == order.action
     return None
+
+
+def _check_known_age(owner: Owner, order: Signed[Order], replacement: Signed[Order]) -> None:
+    """Between restored counters and an order that they lack, only the clocks decide."""
+    numbers = owner.read_original_numbers()
+    if numbers.get(order.body.action) == 0 and replacement.body.action not in numbers:
+        raise ConfigurationError(
+            f"order {describe_order(order)} was signed with a copy of owner/, and the secret of "
+            f"order {describe_order(replacement)} may be newer; nothing was submitted. To replace "
+            "that secret, repeat `roundledger amend`"
+        )
 
 
 def _check_referee_key(owner: Owner, action: AddReferee) -> None:
@@ -78,6 +89,7 @@ async def sign_orders_again(
         action = order.body.action
         equal_orders = [item for item in applied if item.body.action == action]
         if replacement := _find_replacement(owner, order.body, applied):
+            _check_known_age(owner, order, replacement)
             cause = f"{describe_order(order)} is replaced by order {describe_order(replacement)}"
             # A rotation's key is still needed when a later order has replaced only its beacon.
             if not isinstance(action, ReplaceBeacon) or len(orders) == 1:

@@ -16,13 +16,19 @@ from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import normalize_url
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.digests import hash_values
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.order_authorization import (
+    AuthorizedOrder,
+    authorize_order,
+    compute_authorized_number,
+    split_authorization,
+)
 from roundledger.protocol.orders import (
     Action,
     Order,
@@ -69,7 +75,7 @@ class _InviteCount(Record, frozen=True):
 
 
 class _OrderFile(Record, frozen=True):
-    orders: tuple[Signed[Order], ...]
+    orders: tuple[AuthorizedOrder, ...]
 
 
 def generate_seed() -> KeySeed:
@@ -117,7 +123,8 @@ class Owner:
         if self.key.public_key != self.run.manifest.owner_key:
             raise ConfigurationError(f"{key_path} is not the key that signed this run's manifest")
         state_home, name = find_state_home(), f"{self.run.run_id.hex()[:16]}.invite-count"
-        self._external_count_path = state_home / name if state_home else None
+        self._external_count_path = count_path = state_home / name if state_home else None
+        self._external_number_path = count_path.with_suffix(".order-number") if count_path else None
 
     def create_invitations(
         self,
@@ -159,7 +166,7 @@ class Owner:
             )
         return invitations
 
-    def sign_order(self, action: Action, original_number: int | None = None) -> Signed[Order]:
+    def sign_order(self, action: Action, original_number: int | None = None) -> AuthorizedOrder:
         """Sign the next order. The ledger refuses an order once a later one is applied.
 
         `original_number` is the number under which `action` was first signed.
@@ -173,19 +180,19 @@ class Owner:
                 raise ConfigurationError(
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
-        sequence_number = self._advance_counters(order_count=1).order_count
+        sequence_number = self._advance_counters(signs_order=True).order_count
         if isinstance(action, _SecretAction) and (original_number or self.may_be_restored()):
             with lock_directory(self.directory.owner_path, is_blocking=True):
                 numbers = self.read_original_numbers()
                 self._write_original_numbers(
-                    numbers | {action: numbers.get(action, original_number or 0)}
+                    numbers | {action: numbers.get(action) or original_number or 0}
                 )
-        return self.key.sign(self.run.run_id, Order(sequence_number, action))
+        return authorize_order(self.key, self.run.run_id, Order(sequence_number, action))
 
     def read_original_numbers(self) -> dict[Action, int]:
-        """Return the numbers that tell the age of secrets whose orders have misleading ones.
+        """Return the first numbers of the secrets that were signed again, which tell their age.
 
-        They are 0 for those signed with restored counters, until the ledger has been asked.
+        0 marks a secret that was signed only once, with counters that may have been restored.
         """
         path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
         if not path.exists():
@@ -212,11 +219,6 @@ class Owner:
     def skip_used_numbers(self, invite_count: int, order_count: int) -> None:
         """Catch up with the ledger, after the counters were restored from a backup."""
         self._advance_counters(used=_Counters(invite_count, order_count))
-        # A secret that was signed since the restore is newer than every order of the ledger.
-        for action in [item for item, number in self.read_original_numbers().items() if not number]:
-            number = self._advance_counters(order_count=1).order_count
-            with lock_directory(self.directory.owner_path, is_blocking=True):
-                self._write_original_numbers(self.read_original_numbers() | {action: number})
 
     def check_counters(self) -> None:
         """Raise unless the counters can be read and written."""
@@ -241,6 +243,15 @@ class Owner:
                 lock_directory(self.directory.owner_path, is_blocking=True),
             ):
                 write_record_file(path, "invite-count", _InviteCount(self.count_invites()))
+
+    def save_order_number(self) -> None:
+        """Do the same for the last order number, which can be ahead of the clock."""
+        if path := self._external_number_path:
+            with (
+                suppress(RoundledgerError, OSError),
+                lock_directory(self.directory.owner_path, is_blocking=True),
+            ):
+                write_record_file(path, "order-number", self._read_counters().order_count)
 
     def create_authority(self, generation: int) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed, generation)
@@ -283,7 +294,11 @@ class Owner:
         stored = read_record_file(self._counters_path, "counters", _Counters)
         paths = filter(None, (self.directory.invite_count_path, self._external_count_path))
         counts = (_read_invite_count(path).invite_count for path in paths)
-        return _Counters(max(stored.invite_count, *counts), stored.order_count)
+        order_count = stored.order_count
+        if path := self._external_number_path:
+            with suppress(RoundledgerError):
+                order_count = max(order_count, read_record_file(path, "order-number", int))
+        return _Counters(max(stored.invite_count, *counts), order_count)
 
     def _is_invite_count_original(self) -> bool:
         with suppress(RoundledgerError, OSError):
@@ -292,7 +307,7 @@ class Owner:
         return False
 
     def _advance_counters(
-        self, *, invite_count: int = 0, order_count: int = 0, used: _Counters | None = None
+        self, *, invite_count: int = 0, signs_order: bool = False, used: _Counters | None = None
     ) -> _Counters:
         """Return the new counters once they are durable. `used` has the numbers of the ledger."""
         directory = self.directory
@@ -303,10 +318,14 @@ class Owner:
             if is_copied or next_index > stored.invite_count:
                 next_index += _draw_skipped_count(self.run.manifest.recipe.program)
             last_number = max(stored.order_count, used.order_count if used else 0)
-            if order_count:
-                # A restore can leave no trace, and anybody can submit the orders that it lost.
-                last_number = max(last_number, time.time_ns() // 1_000_000)
-            new = _Counters(next_index + invite_count, last_number + order_count)
+            if signs_order:
+                # A restore can leave no trace, and the order files from before it stay valid.
+                last_number = compute_authorized_number(max(last_number, time.time_ns() // 1000))
+                if last_number > MAX_INTEGER:
+                    raise ConfigurationError(
+                        f"order number {last_number} exceeds {MAX_INTEGER}; correct the clock"
+                    )
+            new = _Counters(next_index + invite_count, last_number)
             write_record_file(self._counters_path, "counters", new)
             identity = _identify_file(self._counters_path) if used or not may_be_restored else ""
             record = _InviteCount(new.invite_count, identity)
@@ -317,11 +336,12 @@ class Owner:
 
 
 def write_order_file(path: Path, orders: Sequence[Signed[Order]]) -> None:
-    write_record_file(path, "orders", _OrderFile(tuple(orders)))
+    records = tuple(AuthorizedOrder(order.body, order.signature) for order in orders)
+    write_record_file(path, "orders", _OrderFile(records))
 
 
 def read_order_file(path: Path, run: Run) -> tuple[Signed[Order], ...]:
     orders = read_record_file(path, "orders", _OrderFile).orders
     for order in orders:
-        verify_signature(run.run_id, order, run.manifest.owner_key)
+        verify_signature(run.run_id, split_authorization(order)[0], run.manifest.owner_key)
     return orders

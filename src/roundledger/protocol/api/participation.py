@@ -15,10 +15,11 @@ from roundledger.protocol.identifiers import (
     ContributionField,
     ParticipantField,
 )
-from roundledger.protocol.orders import HandOver, Order
+from roundledger.protocol.order_authorization import AuthorizedOrder
+from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import Signed, Statement
+from roundledger.protocol.signatures import Signature, Signed, Statement
 from roundledger.protocol.takedowns import Exclusion
 
 # The deltas of a model up to this size travel with duties, at about one byte per parameter.
@@ -122,7 +123,9 @@ class ChallengeRequest(Message, frozen=True):
 
 
 class OrderRequest(Message, frozen=True):
-    order: Signed[Order]
+    order: AuthorizedOrder
+    # In place of the second half of `order.signature`, which earlier releases cannot decode.
+    authorization: Signature | None = None
 
 
 ENROLL = Endpoint(

@@ -25,6 +25,7 @@ from roundledger.protocol.contributions import Header, SignedHeader, compute_tra
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.order_authorization import split_authorization, verify_authorization
 from roundledger.protocol.orders import AddReferee
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
@@ -95,13 +96,15 @@ class WriteService:
                 return await self._submit_command(build_command, tracked)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
-        command = entries.ApplyOrder(request.order)
+        order, authorization = split_authorization(request.order)
+        command = entries.ApplyOrder(order)
 
         async def build_command() -> Command | None:
-            if not needs_entry(self._state, request.order):
+            if not needs_entry(self._state, order):
                 return None
+            verify_authorization(self._run, order.body, authorization or request.authorization)
             check_request(self._state, command, self._cluster.context.node_urls)
-            if isinstance(action := request.order.body.action, AddReferee):
+            if isinstance(action := order.body.action, AddReferee):
                 try:
                     verify_key_generation(action, self._cluster.context.key_generation)
                 except ConfigurationError as error:
