@@ -28,7 +28,7 @@ differs. The referee, whose mistake convicts others, does not use the work of de
 three. One that differs on only some current slots is likelier to pass, which [widens an existing limit](plugin-convictions.md). A volunteer
 that drew without end would never report a wrong installation.
 
-**What remains.** If all those references of a plug-in run are fakes, its ledger is the same as that of an honest run
+**What the first fix left.** If all those references of a plug-in run are fakes, its ledger is the same as that of an honest run
 seen by a wrong installation. Whatever passes one passes the other, so both are refused, and the message names both causes.
 
 A later review looked for evidence that tells the two apart. Let release V differ from the owner's on trained weights only, through a dependency.
@@ -41,6 +41,42 @@ In one run the hosts fake with V, and the referee and a challenger are correct. 
 | A challenge with the referee's result | Both have one. Counting it was built, and failed `test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody` |
 | The number of keys on each side | Colluders choose theirs |
 
-Only the owner knows which release is meant. Its remedy is a successor from an earlier checkpoint, which it needs anyway: every later one rests on final fakes.
+Only the owner knows which release is meant.
 
-**Tests.** `tests/referee/test_final_fakes.py`.
+## The owner's packages
+
+That argument shows that the *ledger* cannot decide, and it was wrongly taken for a proof that nothing can. The owner can say which release is meant, before
+any volunteer has a key. `init` now hashes every package that a fresh process imports for the self-test, and the replicas serve the digests. A machine
+that reproduces no reference passes if such a process has the same packages there, and confirms its result of one reference.
+
+| Part | Reason |
+|---|---|
+| A new process, which executes the reference | The running one may have loaded older files, and a real slot may import more than the self-test |
+| Hardly any environment variables | One could select another code path in a library |
+| File contents, not versions | An editable or patched dependency keeps its version |
+| The referee must also have reproduced a party's result in a dispute | Equal packages do not cover the CPU, or a file outside them. One such machine alone must not convict every host |
+| The comparison only after a mismatch | Requiring it of everybody would exclude every other platform |
+
+| Rejected | Why |
+|---|---|
+| A field of the manifest | Every released volunteer and verifier would refuse the run. `program_digest` has no free bytes |
+| Trusting a plug-in that imports only NumPy | NumPy's release is a dependency like any other |
+| The owner's results of round 1 | Colluders would start in round 2 |
+| A volunteer compares itself with the referee | A wrong referee would admit wrong volunteers, whose work is then its reference |
+
+**Two further stalls**, found by the model that wrote this fix:
+
+- The test on real processes admitted the volunteer, but convicted nobody in 240 s. The first version counted only a reproduced challenge, and the colluders' own
+  challenges came first. During a mismatch the referee also repeated each case after one round length, with nine executions, ahead of every later case: a simulated
+  cluster counted 10 trials in 10 rounds. A case now waits for the check without executing, and a disputed header counts too.
+- Once the colluders were convicted of equivocation, no final contribution was audited any more. The check then tried no other reference, and
+  the earlier mismatch stayed until a restart, although an honest host had 16 rounds waiting. After a failed check, the non-final references now count by themselves.
+
+**Cost.** `init` of a plug-in starts one more process and reads its packages once. A volunteer that has the owner's packages, but whose CPU or a file outside them
+changes every reference and no probe of the self-test, used to be refused. It now enrolls and is [convicted](plugin-convictions.md). If the referee has the same fault as such a
+volunteer, the two convict honest hosts.
+
+**What remains.** With other packages, or in a run that was created without the record, the argument above holds, and the machine refuses. In a run with
+the record, the owner can end that with a referee and an auditor on the installation of `init`: the convictions leave no fake as a reference.
+
+**Tests.** `tests/referee/test_final_fakes.py` and `tests/integration/test_plugin_packages.py`.

@@ -9,9 +9,13 @@ import pytest
 from roundledger.client.reference import ReferenceMismatchError, verify_against_references
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.entries import RecordEquivocation
+from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
+from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from tests.client.scenarios import ROUND_MS, create_cluster
 from tests.ledger.script import POLICY, build_cached_run, build_header, compute_result
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
@@ -109,6 +113,75 @@ def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
     assert not cluster.observer.state.convictions
 
 
+@pytest.mark.usefixtures("plugin_referee")
+def test_packages_of_init_convict_nobody_without_a_challenger_of_the_same_result():
+    cluster = create_audited_cluster(3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        evaluator = cluster.nodes["referee-0"]._evaluator
+        evaluator.resources.program = corrupt_operation(evaluator.resources.program, 1, 0)
+        evaluator.find_package_difference = AsyncMock(return_value=None)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+        assert "program_mismatch" in list_problems(cluster)
+
+    cluster.loop.run(run_scenario())
+    assert not cluster.observer.state.convictions
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_honest_host_ends_a_mismatch_after_a_conviction_has_voided_every_reference():
+    cluster = create_audited_cluster(1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in (10, 11):
+            cluster.start_participant(
+                index, is_host=False, is_auditor=True, behaviors=[PassFakes()]
+            )
+        await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 2)
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        state = await cluster.wait_for_state(lambda state: state.final_round)
+        challenger = await ManualAuditor(cluster, CHALLENGER).enroll()
+        task = await challenger.open_challenge(state.head_round, 0)
+        await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
+        for index in (0, 10, 11):
+            context, slot = cluster.participants[index].participant._context, task.header.body.slot
+            headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
+            request = ProposeRequest(RecordEquivocation(EquivocationProof(*headers)))
+            await cluster.create_session("replica-0").call_replica(LEADER_PROPOSE, request)
+        await cluster.wait_for_state(lambda state: len(state.convictions) == 3)
+        last_round = state.last_opened_round
+        cluster.start_participant(1)
+        await cluster.wait_for_state(lambda state: state.final_round > last_round, 60 * ROUND_MS)
+        assert state.convictions.keys().isdisjoint((1, CHALLENGER))
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_case_that_waits_for_a_reference_is_not_executed_again():
+    """Its executions would keep the referee from the later case that ends the mismatch."""
+    cluster = create_audited_cluster(3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index, is_auditor=True)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        evaluator = cluster.nodes["referee-0"]._evaluator
+        evaluator.resources.program = corrupt_operation(evaluator.resources.program, 1, 0)
+        evaluator.confirm_result = AsyncMock(wraps=evaluator.confirm_result)
+        await challenge_falsely(cluster, 0)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+        assert evaluator.confirm_result.await_count == 1
+
+    cluster.loop.run(run_scenario())
+
+
 def verify_with_honest_slots(seed, is_honest, is_referee=False):
     """Check against 12 final rounds of hosts 0 to 3. Host 4 takes part in round 1."""
 
@@ -150,7 +223,9 @@ def test_referee_draws_any_host_of_the_latest_round():
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a wrong installation sees the same ledger", raises=AssertionError
+    strict=True,
+    reason="it lacks the packages that init used",
+    raises=AssertionError,
 )
 def test_correct_installation_passes_although_every_audited_contribution_is_fake():
     assert verify_with_honest_slots(0, lambda _: False)

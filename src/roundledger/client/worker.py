@@ -7,23 +7,28 @@ import ctypes
 import os
 import signal
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import BinaryIO
+
+from msgspec import field
 
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import Message, decode, encode
+from roundledger.protocol.encoding import Buffer, Message, decode, encode
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.installed_programs import import_release, verify_installed_program
+from roundledger.storage.loaded_packages import hash_loaded_packages
 from roundledger.training.aggregation import deserialize_weights
-from roundledger.training.dataset import DatasetChunk, PartialDataset
-from roundledger.training.exclusions import apply_exclusions
+from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indexes
+from roundledger.training.exclusions import MappedDataset, apply_exclusions
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
+from roundledger.training.graph import serialize_value
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
 from roundledger.training.self_test import Probe
@@ -67,7 +72,11 @@ class ProbeSlot(Message, frozen=True, tag=True):
     slot_index: int
 
 
-Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot
+class HashPackages(Message, frozen=True, tag=True):
+    """The reply has the `packages` that the earlier tasks have imported."""
+
+
+Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot | HashPackages
 
 
 class WorkerRequest(Message, frozen=True):
@@ -79,6 +88,18 @@ class WorkerReply(Message, frozen=True):
     error: str | None = None
     # As in `ExecutionFailedError`.
     is_program_defect: bool = False
+    packages: dict[str, Digest] = field(default_factory=dict)
+
+
+def build_slot_task(
+    run_id: Digest, program: Program, slot: Slot, weights: Weights, dataset: Dataset
+) -> tuple[ExecuteSlot, Iterable[Buffer]]:
+    """Return the task that executes `slot`, and the frames that follow it."""
+    byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
+    chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
+    exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
+    task = ExecuteSlot(run_id, slot, weights.stripe_digests, chunks, exclusions)
+    return task, map(serialize_value, weights.get_stripes() if program.reads_weights else ())
 
 
 def _read_exactly(byte_count: int) -> bytes:
@@ -120,7 +141,8 @@ def _serve_requests(replies: BinaryIO) -> None:
     while True:
         try:
             task = decode(_read_frame(), WorkerRequest).task
-            reply = WorkerReply(_perform_task(setup, program, task))
+            packages = hash_loaded_packages() if isinstance(task, HashPackages) else {}
+            reply = WorkerReply(_perform_task(setup, program, task), packages=packages)
         except RoundledgerError as error:
             is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect
             reply = WorkerReply(error=str(error), is_program_defect=is_defect)

@@ -4,17 +4,33 @@ import asyncio
 import os
 import sys
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable, Mapping
+from contextlib import asynccontextmanager, suppress
 from typing import Self, cast
 
 from roundledger.client import worker
 from roundledger.client.hash_seeds import HASH_SEED_VARIABLE, select_hash_seed
-from roundledger.client.worker import LENGTH_BYTES, Setup, Task, WorkerReply, WorkerRequest
+from roundledger.client.worker import (
+    LENGTH_BYTES,
+    HashPackages,
+    Setup,
+    Task,
+    WorkerReply,
+    WorkerRequest,
+)
 from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, Buffer, decode, encode
 from roundledger.training.execution import ExecutionFailedError
+
+# A worker that hangs would hold finality. The longer of these is its timeout.
+WORKER_TIMEOUT_ROUNDS = 16
+MIN_WORKER_TIMEOUT_MS = 600_000
+# The prefixes of the environment variables with which a process finds its code and its caches.
+_LOCATION_VARIABLES = (
+    *("PATH", "PYTHON", "LD_LIBRARY_PATH", "SYSTEMROOT"),
+    *("HOME", "USERPROFILE", "TMP", "TEMP", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR"),
+)
 
 
 class WorkerProcess:
@@ -26,11 +42,13 @@ class WorkerProcess:
         self._reader = cast(asyncio.StreamReader, process.stdout)
 
     @classmethod
-    async def start(cls, setup: Setup, worker_index: int) -> Self:
+    async def start(
+        cls, setup: Setup, worker_index: int, variables: Mapping[str, str] = os.environ
+    ) -> Self:
         """On Linux, the worker ends with the calling thread."""
         thread_count = "3" if os.environ.get("OMP_NUM_THREADS") == "2" else "2"
         environment = {
-            **os.environ,
+            **variables,
             **dict.fromkeys(SINGLE_THREAD_ENVIRONMENT, thread_count),
             HASH_SEED_VARIABLE: str(select_hash_seed(worker_index)),
         }
@@ -49,8 +67,25 @@ class WorkerProcess:
         instance._writer.write(len(data).to_bytes(LENGTH_BYTES) + data)
         return instance
 
+    @classmethod
+    @asynccontextmanager
+    async def open_isolated(cls, setup: Setup) -> AsyncIterator[Self]:
+        """Run a worker without the environment variables that could configure a library."""
+        names = (name for name in os.environ if name.startswith(_LOCATION_VARIABLES))
+        instance = await cls.start(setup, 0, {name: os.environ[name] for name in names})
+        try:
+            yield instance
+        finally:
+            await instance.stop()
+
     async def call(self, task: Task, stripes: Iterable[Buffer] = ()) -> tuple[Digest, ...]:
         """Return the digests of the reply, or raise `ExecutionFailedError`."""
+        return (await self._send_request(task, stripes)).digests
+
+    async def hash_packages(self) -> dict[str, Digest]:
+        return (await self._send_request(HashPackages(), ())).packages
+
+    async def _send_request(self, task: Task, stripes: Iterable[Buffer]) -> WorkerReply:
         try:
             for frame in (encode(WorkerRequest(task)), *stripes):
                 self._writer.write(len(frame).to_bytes(LENGTH_BYTES))
@@ -64,7 +99,7 @@ class WorkerProcess:
             raise ExecutionFailedError(f"worker process {self._process.pid} exited") from error
         if reply.error is not None:
             raise ExecutionFailedError(reply.error, reply.is_program_defect)
-        return reply.digests
+        return reply
 
     async def stop(self) -> None:
         with suppress(ProcessLookupError):

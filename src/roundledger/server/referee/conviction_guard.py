@@ -46,15 +46,18 @@ class ConvictionGuard:
         self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
         self._random = context.random
         self._reproduced: Reference | None = None
+        self._has_disputed_match = False
         self._check_lock = asyncio.Lock()
         self._checked_ms = -math.inf
         self._check_failure: str | None = None
 
-    def record_match(self, reference: Reference) -> None:
+    def record_match(self, reference: Reference, is_disputed: bool) -> None:
         """Count a reproduced header or challenge as a passed check, but not for a plug-in.
 
         One challenger with this machine's wrong dependency could otherwise convict every host.
+        There, only a disputed result counts, and only with the packages that `init` used.
         """
+        self._has_disputed_match |= is_disputed
         if self._is_built_in:
             self._reproduced = reference
             self._record_check(None)
@@ -84,9 +87,17 @@ class ConvictionGuard:
         run, evaluator, reproduced = self._run, self._evaluator, self._reproduced
         reader, fallbacks = Reader(evaluator.downloader.session), self._draw_fallbacks(state)
         failure = self._check_failure  # The lack of a reference does not end a mismatch.
+        compares_packages = self._has_disputed_match and not self._is_built_in
         try:
             if await verify_against_references(
-                run, reader, state.final_round, evaluator.execute_slot, fallbacks, is_referee=True
+                run,
+                reader,
+                state.final_round,
+                evaluator.execute_slot,
+                fallbacks,
+                is_referee=True,
+                has_failed=failure is not None,
+                find_difference=evaluator.find_package_difference if compares_packages else None,
             ):
                 self._is_release_known, failure = True, None
         except ReferenceMismatchError as error:

@@ -125,7 +125,7 @@ class Judge:
             raise VerificationError("a confirmed result changed in this machine's memory")
         if correct_parties := self._list_correct_parties(header, result):
             reference = Reference(case.slot, case.stripe_weights, result)
-            self.guard.record_match(reference)
+            self.guard.record_match(reference, bool(self._follower.state.list_disputes(header)))
         # No proof exists against a party with the true result, unless the program has a defect.
         proofs = tuple(
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties

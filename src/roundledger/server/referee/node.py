@@ -197,16 +197,18 @@ class Referee:
             self._job_event.set()
 
     async def _retry_executions(self, slot: Slot, settle: Job) -> None:
-        subject = str(slot)
+        subject, awaits_reference = str(slot), False
         try:
             while True:
                 try:
+                    if awaits_reference:  # A less urgent case may be the one that supplies it.
+                        await self._judge.guard.permit_convictions(self.state, 0)
                     await settle()
                     break
                 except ExecutionFailedError as error:
                     self._problems.report_problem("execution_failed", str(error), subject=subject)
                 except ReferenceMismatchError:
-                    pass  # The guard has reported it.
+                    awaits_reference = True  # The guard has reported it.
                 # Each attempt occupies the device, ahead of every less urgent case.
                 await self._wait_one_round()
         finally:

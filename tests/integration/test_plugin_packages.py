@@ -1,0 +1,94 @@
+"""The packages that `init` used tell a run of final fakes from a wrong installation."""
+
+import asyncio
+import os
+import sys
+from contextlib import ExitStack
+from unittest.mock import AsyncMock, Mock, patch
+
+from roundledger.client.package_check import find_package_difference
+from roundledger.client.reference import Reference
+from roundledger.harness.cluster import LocalCluster
+from roundledger.protocol.contributions import Slot
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.execution import execute_contribution
+from roundledger.training.registry import build_initial_weights, load_program
+from tests.integration import test_plugins
+from tests.integration.test_plugins import (
+    HOST_COUNT,
+    create_toy_run,
+    get_problems,
+    start_volunteer,
+    wait_for_finality,
+)
+from tests.support.commands import wait_for_status
+from tests.support.runs import TEST_TEXT
+
+install_plugin = test_plugins.install_plugin
+# The self-test executes none of these slots.
+IS_UNPROBED = "round_number > 1 and host_index < 9"
+
+
+def test_one_honest_volunteer_ends_a_run_of_final_fakes(tmp_path, install_plugin):
+    install_plugin(f"200 if {IS_UNPROBED} and os.getenv('TOY_CHEATS') else 100")
+    owner = create_toy_run(path := tmp_path / "run")
+
+    async def run_scenario():
+        async with LocalCluster(path) as cluster:
+            with ExitStack() as stack:
+                cluster.kill_nodes("referee-0")  # It would take over the audits of a slow start.
+                with patch.dict("os.environ", TOY_CHEATS="1"):
+                    for _ in range(HOST_COUNT):
+                        stack.enter_context(start_volunteer(path, owner))
+                assert not (await asyncio.to_thread(wait_for_finality, path, 3))["conviction_count"]
+                cluster.restart_nodes("referee-0")
+                volunteer = stack.enter_context(start_volunteer(path, owner))
+
+                def has_convictions(status):
+                    assert volunteer.get_exit_status() is None
+                    return status["conviction_count"] >= HOST_COUNT
+
+                status = await asyncio.to_thread(wait_for_status, path, has_convictions)
+                await asyncio.to_thread(stack.close)
+                return status
+
+    status = asyncio.run(run_scenario())
+    assert status["conviction_count"] == HOST_COUNT
+    assert "program_mismatch" not in get_problems(status)
+
+
+def test_only_the_packages_of_init_confirm_a_result(tmp_path, install_plugin):
+    (package := tmp_path / "site" / "toy_offsets").mkdir()
+    (package / "__init__.py").write_text("OFFSET = 100")
+    (data_path := package / "table.bin").write_bytes(b"1")
+    (optional_path := package.with_name("toy_optional.py")).touch()
+    install_plugin(
+        f"__import__('toy_offsets').OFFSET + ({IS_UNPROBED} and int(os.getenv('TOY_OFFSET', 0)) + "
+        f"(os.path.exists('{optional_path}.enabled') and bool(__import__('toy_optional'))))"
+    )
+    owner = create_toy_run(tmp_path / "run")
+    run, directory = owner.run, owner.directory.get_node_directory("replica-0")
+    reply = Mock(program_packages=directory.read_program_packages(run))
+    reader = Mock(session=Mock(call_replica=AsyncMock(return_value=reply)))
+    program = load_program(run.manifest.recipe)
+    weights, dataset = build_initial_weights(program), WholeDataset(TEST_TEXT)
+
+    def find_difference():
+        slot = Slot(2, weights.digest, 0)
+        execution = execute_contribution(program, slot, weights, dataset)
+        own = Reference(slot, weights.stripe_digests, execution.compute_result(run.run_id, slot))
+        return asyncio.run(
+            find_package_difference(run, reader, program, own, (weights, dataset), 1000)
+        )
+
+    assert find_difference() is None
+    with patch.dict(os.environ, TOY_OFFSET="50"):
+        assert "gets another result" in find_difference()
+    # As after an import of another release.
+    with patch.object(sys.modules["toy_offsets"], "OFFSET", 200):
+        assert "gets another result" in find_difference()
+    data_path.write_bytes(b"2")
+    optional_path.with_suffix(".py.enabled").touch()
+    assert find_difference().endswith("that `init` used: toy_offsets, toy_optional")
+    reply.program_packages = directory.read_program_packages(Mock(run_id=bytes(32)))
+    assert "no record" in find_difference()
