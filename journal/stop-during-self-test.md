@@ -11,7 +11,7 @@ to survive SIGKILL. A check between the self-test's steps would still wait for o
 
 No real GPU was used.
 
-**Open.** An exit with an error or after a conviction still waits for a running step. No fix was attempted: an error's message and exit status
-are produced only after that wait. `test_error_exit_does_not_wait_for_a_running_step` is expected to fail.
+An exit with an error or after a conviction at first still waited, because the message and the status were produced after that wait.
+The same timer now prints the error and exits with 1. `test_error_exit_does_not_wait_for_a_running_step` shows it.
 
 **Test.** `test_stop_does_not_wait_for_the_self_test` in `tests/cli/test_volunteer_results.py`.

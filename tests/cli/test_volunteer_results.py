@@ -37,13 +37,13 @@ sys.addaudithook(stop_process)
 main()
 """
 FAIL_DURING_STEP = """
-import asyncio, threading
+import asyncio, threading, typer
 from roundledger.cli.main import main
 from roundledger.client import volunteer
 async def fail_during_endless_step(*_):
     asyncio.get_running_loop().run_in_executor(None, threading.Event().wait)
     print("started", flush=True)
-    raise volunteer.ConfigurationError("injected failure")
+    raise {error}
 volunteer._locate_run = fail_during_endless_step
 main()
 """
@@ -211,13 +211,22 @@ def test_stop_does_not_wait_for_the_self_test(invitation, tmp_path, options):
     assert json.loads(output.splitlines()[-1])["outcome"] == "stopped"
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it joins its threads")
-def test_error_exit_does_not_wait_for_a_running_step(invitation, tmp_path):
-    arguments = ["join", format_invitation(invitation), "--state-directory", tmp_path]
-    command = [sys.executable, "-c", FAIL_DURING_STEP, *arguments]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+@pytest.mark.parametrize(
+    ("error", "expected_output"),
+    [
+        ("volunteer.ConfigurationError('injected')", 'error: injected\n{"error": "injected"}\n'),
+        ("ValueError('injected')", "ValueError: injected\n"),
+        ("typer.Exit(1)", ""),  # As after a conviction.
+    ],
+)
+def test_error_exit_does_not_wait_for_a_running_step(invitation, tmp_path, error, expected_output):
+    arguments = ["join", format_invitation(invitation), "--state-directory", tmp_path, "--json"]
+    command = [sys.executable, "-c", FAIL_DURING_STEP.format(error=error), *arguments]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with subprocess.Popen(command, text=True, **pipes) as process:
         try:
             assert process.stdout.readline() == "started\n"
-            assert process.wait(timeout=10) != 0
+            assert process.wait(timeout=10) == 1
+            assert process.stdout.read().endswith(expected_output)
         finally:
             process.kill()

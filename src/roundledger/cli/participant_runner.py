@@ -5,15 +5,16 @@ import os
 import signal
 import sys
 import threading
+import traceback
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
 import typer
 
-from roundledger.cli.output import create_retry_printer, print_report
+from roundledger.cli.output import ExitStatus, create_retry_printer, print_error, print_report
 from roundledger.cli.participant_view import ParticipantView
 from roundledger.cli.stop_signals import STOP_SIGNALS
 from roundledger.client import volunteer
@@ -98,7 +99,7 @@ class ParticipantRunner:
             max_audits_per_round=max_audits_per_round,
         )
         view = ParticipantView(self._invitation.invite.body.participant_index)
-        with _open_runner() as runner:
+        with _open_runner(as_json) as runner:
             with view:
                 work = partial(self._run_participant, settings, view)
                 departure = _run_until_stopped(runner, work)
@@ -141,7 +142,7 @@ class ParticipantRunner:
                     return ChallengeOutcome(is_correct=True, is_challenger_convicted=False)
                 return await participant.fetch_challenge_outcome(challenged_headers[-1])
 
-        with _open_runner() as runner:
+        with _open_runner(as_json) as runner:
             outcome = _run_until_stopped(runner, run_audit)
             _report_audit(outcome, run_id, round_number, host_index, as_json)
 
@@ -196,18 +197,28 @@ class ParticipantRunner:
 
 
 @contextmanager
-def _open_runner() -> Iterator[asyncio.Runner]:
-    """Unless the block raises, exit with 0 instead of waiting long for the runner's threads.
+def _open_runner(as_json: bool) -> Iterator[asyncio.Runner]:
+    """After the block, exit with its result instead of waiting long for the runner's threads.
 
     A self-test or a step cannot be interrupted, and can take minutes. No file needs a clean exit.
     """
-    timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, os._exit, [0])
-    try:
-        with asyncio.Runner() as runner:
+    with ExitStack() as stack, asyncio.Runner() as runner:
+        try:
             yield runner
-            timer.start()
+        finally:
+            exit_process = partial(_exit_immediately, sys.exception(), as_json)
+            (timer := threading.Timer(_EXIT_TIMEOUT_SECONDS, exit_process)).start()
+            stack.callback(timer.cancel)
+
+
+def _exit_immediately(error: BaseException | None, as_json: bool) -> None:
+    try:
+        if isinstance(error, RoundledgerError | OSError):
+            print_error(error, as_json=as_json)
+        elif error and not isinstance(error, typer.Exit):
+            traceback.print_exception(error)
     finally:
-        timer.cancel()
+        os._exit(ExitStatus.FAILURE if error else 0)
 
 
 def _run_until_stopped(runner: asyncio.Runner, work: Callable[[], Awaitable[T]]) -> T | None:
