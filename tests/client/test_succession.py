@@ -169,6 +169,21 @@ def test_running_volunteer_leaves_a_discarded_successor(servers, monkeypatch):
     assert servers.find_latest_run() == SECOND.run_id
 
 
+@pytest.mark.parametrize("url", [URL_A, URL_B])
+def test_running_volunteer_follows_a_successor_at_its_run_s_own_urls(servers, monkeypatch, url):
+    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
+
+    def replace_run():
+        servers.runs = {url: SECOND}
+        create.call_args.kwargs["on_event"](volunteer.RequestFailed("another run"))
+
+    if url == URL_B:
+        servers.follow_successor()
+    with pytest.raises(succession.SuccessorReplacedError):
+        servers.join_run(60, replace_run)
+    assert servers.find_latest_run() == SECOND.run_id
+
+
 @pytest.mark.parametrize("has_successor_nodes", [False, True])
 def test_start_returns_to_a_restored_run_only_without_its_successor(servers, has_successor_nodes):
     servers.follow_successor()

@@ -20,6 +20,7 @@ from roundledger.client.state_directory import (
     read_key,
     save_successor,
 )
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Status
@@ -135,6 +136,7 @@ class SuccessorWatcher:
         on_retry: Callable[[Exception], None],
     ) -> None:
         self.check_requested = asyncio.Event()
+        self.has_run_answered = False
         self._state_directory = state_directory
         self._current = current
         self._on_retry = on_retry
@@ -148,19 +150,25 @@ class SuccessorWatcher:
             # A restored predecessor answers, so no failure would lead back to its successor.
             if not (is_failing or self._later):
                 await self.check_requested.wait()
+            self.has_run_answered = False
             await asyncio.sleep(REPLACEMENT_CHECK_INTERVAL_MS / 1000)
             self.check_requested.clear()
             await self._check_predecessor()
             await self._check_other_runs()
             await self.check_pause()
+            if not self.has_run_answered:  # A fleet's new connections would prolong an overload.
+                await self._check_own_urls()
 
     async def check_urls(self) -> None:
         """Raise the same if the run's own URLs, which serve another run, lead to a successor."""
         await self._check_predecessor()
-        own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
-        for parent in filter(None, (self._current, self._predecessor)):
-            await self._switch_run(parent, own_urls, self._current)
+        await self._check_own_urls()
         await self._check_other_runs()
+
+    async def _check_own_urls(self) -> None:
+        own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
+        parents = filter(None, (self._current, self._predecessor))
+        await run_concurrently(self._switch_run(item, own_urls, self._current) for item in parents)
 
     async def check_pause(self) -> None:
         """Raise the same if the run is paused, while a restore lets an earlier one train."""
