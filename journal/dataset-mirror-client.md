@@ -30,8 +30,9 @@ Now a client's error includes the mirror's answer. An aggregator that is asked f
 mirror, and reports `dataset_damaged` with the remedy unless that works or is an outage. This also covers a mirror that has lost the file.
 
 Continuing by itself would need some machine to follow the redirect, which is the hole that this fix closed. On an aggregator, it would
-aim requests at the owner's own network. Following only redirects within the mirror's own origin was considered and not built: it would
-not help a mirror that redirects to a content delivery network, and clients are promised to follow none.
+aim requests at the owner's own network. Following only redirects within the mirror's own origin was built and undone. The run continued, but three tests
+of the promise that clients follow no redirect failed, and it would not help a mirror that redirects to a content delivery network. The chunks exist only
+behind the redirect, so no fix keeps that promise. A setting that names the target would need the operator, as copying the shards back does.
 
 **Tests.** The last one of `tests/aggregator/test_dataset_repair.py`, and `test_error_names_the_redirect_of_the_only_source`.
 `test_run_continues_whose_only_source_redirects` is expected to fail.
