@@ -12,11 +12,7 @@ for the hash seed. A script gets an error that says to start it again.
 
 That restart also raised `AttributeError` without a standard output (`join >&-`), which the same test found.
 
-**Open.** A script that imports the plug-in itself and calls `join_run` after an installation, and a dependency, or a compiled module under an unchanged
-version, that is replaced before the plug-in first imports it. No fix was attempted. Python keeps no digest of an imported file, and refusing every plug-in that is already
-imported would break correct scripts. Compiled files differ between platforms, and no manifest names the dependencies.
-`test_new_release_is_noticed_after_a_script_has_imported_the_plugin` and `test_replacement_of_an_unpinned_module_is_noticed`
-are expected to fail. The second uses bytecode in place of an extension module, which would need a compiler.
+A script's own import, dependencies, compiled modules and data files have [their own entry](replaced-dependencies.md).
 
 **Tests.** `test_process_that_imported_an_earlier_release_signs_nothing` in `tests/integration/test_plugins.py`, and
 `test_command_starts_again_if_the_plugin_was_replaced_since_its_import` in `tests/client/test_succession.py`.
@@ -42,3 +38,9 @@ It now makes the same check, also after its workers' replies, and restarts.
 and one that changes neither the metadata nor a Python file.
 
 **Tests.** `test_installation_during_a_run_stops_the_signing_of_results`, `test_referee_returns_no_result_after_an_installation` and `test_release_guard_still_raises_after_the_files_are_restored`.
+
+Those replaced a stricter test: none changed a module that is imported late. `test_volunteer_that_loads_a_changed_file_late_is_not_convicted` in
+`test_plugin_installations.py` does, and ends with a conviction without the check. Both finders' scripts wait for a final round from their only volunteer, which now
+signs nothing. With a second, unchanged volunteer, and the old release left on the old servers, both pass, also the one with Numba's cache.
+
+A referee on which the next release is installed confirms nothing either. `hand-over` then waits if the last round needs it, so the owner's manual says to install after that round.

@@ -7,6 +7,10 @@ line and the nodes load only what they need.
 import importlib
 from typing import TYPE_CHECKING
 
+from roundledger.storage import imported_files as _imported_files
+
+_imported_files.start_recording()
+
 _EXPORTS = {
     "client.connection": ("Connection", "connect_run"),
     "client.context": ("ParticipantSettings",),

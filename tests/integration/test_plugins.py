@@ -332,7 +332,6 @@ def test_release_guard_still_raises_after_the_files_are_restored(tmp_path, insta
             guard.verify_unchanged()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing recorded that import")
 def test_new_release_is_noticed_after_a_script_has_imported_the_plugin(tmp_path, install_plugin):
     install_plugin("101 if round_number == 3 else 100")
     source = (source_path := tmp_path / "site" / "toy.py").read_text()
@@ -343,7 +342,6 @@ def test_new_release_is_noticed_after_a_script_has_imported_the_plugin(tmp_path,
     assert has_release_changed("toy")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its Python files are pinned")
 @pytest.mark.parametrize("module_name", ["toy_dependency", "toy.compiled"])
 def test_replacement_of_an_unpinned_module_is_noticed(tmp_path, install_plugin, module_name):
     install_plugin("100")

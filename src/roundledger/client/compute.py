@@ -96,7 +96,7 @@ class ComputeEngine:
         self.rank_job: Callable[[ComputeJob], Rank] = lambda job: (job.purpose,)
         # Emulates a slower device: the seconds that one whole contribution takes for a job.
         self.pace: Callable[[ComputeJob], float] | None = None
-        # Runs on a thread after each computation. Its exception replaces the result.
+        # Runs on a thread after each computation. Its exception replaces the result or the error.
         self.verify_environment: Callable[[], None] | None = None
         self._max_running_count = max(1, thread_count)
         self._duty_cycle = duty_cycle
@@ -123,9 +123,15 @@ class ComputeEngine:
         except asyncio.CancelledError:
             self.reschedule_jobs()
             raise
+        except Exception:
+            await self.run_environment_check()
+            raise
+        await self.run_environment_check()
+        return value
+
+    async def run_environment_check(self) -> None:
         if self.verify_environment:
             await asyncio.to_thread(self.verify_environment)
-        return value
 
     def estimate_speed(self) -> Speed:
         """Return the median of the recent executions, or zeros before the first."""

@@ -61,6 +61,7 @@ from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import (
     create_release_guard,
+    find_outdated_import,
     has_release_changed,
     import_release,
     verify_installed_program,
@@ -114,8 +115,8 @@ async def join_run(
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
     A plug-in needs a `PYTHONHASHSEED` of 1 to 8. Without one, this raises `ConfigurationError` or,
-    with `may_restart_process`, starts the process's command again. It then also does so if the
-    plug-in's files have changed since an earlier call.
+    with `may_restart_process`, starts the process's command again. It then also does so, instead
+    of raising `VerificationError`, if an imported module has been replaced.
 
     It joins the last successor that the volunteer has followed, unless `run_id` names another of
     its runs. If the owner replaces that successor, the block ends with `SuccessorReplacedError`.
@@ -136,9 +137,17 @@ async def join_run(
                 lock.close()
                 participant_index = invitation.invite.body.participant_index
                 restart_with_hash_seed(participant_index, may_restart=may_restart_process)
-            if may_restart_process and await asyncio.to_thread(has_release_changed, program_name):
+            outdated_path = await asyncio.to_thread(find_outdated_import, program_name)
+            if may_restart_process and (
+                outdated_path or await asyncio.to_thread(has_release_changed, program_name)
+            ):
                 lock.close()
                 restart_command()
+            if outdated_path:
+                raise VerificationError(
+                    f"{outdated_path} was replaced while this process ran, and program "
+                    f"{program_name!r} may depend on it; start it again"
+                )
             try:
                 resources = await _prepare_resources(run, node_urls, limits, device)
                 break
@@ -160,7 +169,7 @@ async def join_run(
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
         )
-        if guard := create_release_guard(program_name):
+        if guard := await asyncio.to_thread(create_release_guard, program_name):
             engine.verify_environment = guard.verify_unchanged
         transport = HttpTransport(
             {},
@@ -183,9 +192,11 @@ async def join_run(
             if isinstance(event, RequestFailed | DisputeJoined):
                 url_follower.refresh_requested.set()
                 watcher.check_requested.set()
-            # Duties carry only the blocker's message. The watcher reads its code.
-            elif isinstance(event, ProgressChanged) and "paused" in (event.waiting_for or ""):
-                watcher.check_requested.set()
+            elif isinstance(event, ProgressChanged):
+                watcher.has_run_answered = True
+                # Duties carry only the blocker's message. The watcher reads its code.
+                if "paused" in (event.waiting_for or ""):
+                    watcher.check_requested.set()
             on_event(event)
 
         files = WeightsFiles(FileDisk(state_directory), resources)

@@ -5,34 +5,40 @@ therefore identifies its release, and only the first half its behaviour.
 """
 
 import sys
-from collections.abc import Iterable
-from importlib.metadata import entry_points
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from importlib import invalidate_caches
+from importlib.metadata import EntryPoint, entry_points
 from importlib.util import find_spec
 from pathlib import Path
 from types import ModuleType
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.errors import VerificationError
+from roundledger.storage.imported_files import list_replaced_modules
+from roundledger.storage.load_monitor import LoadMonitor, find_outdated_file
 from roundledger.training.program import Program
 from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class, is_built_in
 from roundledger.training.self_test import compute_program_digest, verify_program
 
 _BEHAVIOR_BYTES = DIGEST_BYTES // 2
 # By top package: the release that this process executes, whatever is on disk now. None if the
-# files changed during the import.
+# files changed between the import and this record.
 _imported_releases: dict[ModuleType | None, Digest | None] = {}
 
 
 def import_release(program_name: str) -> None:
-    """Import a plug-in and record its release. Call this before anything else imports it."""
+    """Import a plug-in, unless a script has done so, and record its release."""
     package_name = _find_package_name(program_name)
     if not package_name or _has_package_changed(program_name, package_name):
         return
     sources = _read_importable_sources(package_name)
     package_names = _list_package_names(program_name)
     is_stable = sources.items() <= _read_importable_sources(package_name).items()
+    replaced_names = {name.partition(".")[0] for name in list_replaced_modules()}
     for name in package_names:
-        digest = _hash_packages(program_name, [name]) if is_stable else None
+        is_known = is_stable and name not in replaced_names
+        digest = _hash_packages(program_name, [name]) if is_known else None
         _imported_releases.setdefault(sys.modules[name], digest)
 
 
@@ -49,35 +55,78 @@ def has_release_changed(program_name: str) -> bool:
     )
 
 
+def find_outdated_import(program_name: str) -> Path | None:
+    """Return a file that a plug-in may use, and that was replaced after this process loaded it."""
+    package_name = _find_package_name(program_name)
+    return find_outdated_file(package_name) if package_name else None
+
+
+class ReleaseChangedError(VerificationError):
+    """The plug-in's own release has changed, which a new process compares with the manifest."""
+
+
 class ReleaseGuard:
     """Detects an installation during a run, whose files an imported plug-in could load late."""
 
     def __init__(self, program_name: str) -> None:
         self._program_name = program_name
-        self._distribution = entry_points(group=ENTRY_POINT_GROUP)[program_name].dist
+        self._distribution = _find_entry_point(program_name).dist
         self._package_names = _list_package_names(program_name)
-        self._expected_files = self._read_files()
-        self._has_changed = has_release_changed(program_name)
+        with _convert_read_errors(program_name):
+            self._expected_files = self._read_files()
+            self._has_changed = has_release_changed(program_name)
+            self._monitor = LoadMonitor(self._package_names)
 
     def verify_unchanged(self) -> None:
-        """After one change this always raises, because the process keeps what it has loaded."""
-        name = self._program_name
-        try:
-            if self._read_files() != self._expected_files:
-                self._has_changed = True
-        except OSError as error:
-            raise VerificationError(
-                f"cannot read the files of program {name!r}: {error}"
-            ) from error
-        if self._has_changed:
-            raise VerificationError(
-                f"the installed release of program {name!r} has changed, so no result is signed; "
-                "wait for the hand-over, or install the run's release and start again"
-            )
+        """After one change this always raises, because the process keeps what it has loaded.
 
-    def _read_files(self) -> tuple[str | None, list[dict[str, bytes]]]:
-        metadata = self._distribution.read_text("METADATA") if self._distribution else None
-        return metadata, [_read_sources(name) for name in self._package_names]
+        A missing file is no such change: the same release may be being installed again.
+        """
+        name = self._program_name
+        with suppress(KeyError):  # Two threads may delete the same entry.
+            invalidate_caches()  # Python would remember a directory that was missing meanwhile.
+        with _convert_read_errors(name):
+            files = {} if self._has_changed else self._read_files()
+            if self._has_changed or not files.items() <= self._expected_files.items():
+                self._has_changed = True
+                raise ReleaseChangedError(
+                    f"the installed release of program {name!r} has changed, so no result is "
+                    "signed; wait for the hand-over, or install the run's release and start again"
+                )
+            if missing_names := self._expected_files.keys() - files.keys():
+                raise FileNotFoundError(f"{min(missing_names)} is missing")
+            if path := self._monitor.find_changed_file():
+                raise VerificationError(
+                    f"{path} has changed since the self-test of program {name!r}, so no result is "
+                    "signed; wait for the hand-over, or restore that file and start again"
+                )
+
+    def _read_files(self) -> dict[str, bytes]:
+        metadata = self._distribution and self._distribution.read_text("METADATA")
+        if not metadata:  # Another version has another directory.
+            self._distribution = _find_entry_point(self._program_name).dist
+            metadata = self._distribution and self._distribution.read_text("METADATA")
+        files = {"METADATA": metadata.encode()} if metadata else {}
+        for name in self._package_names:
+            files |= _read_sources(name)
+        # An installer creates each file before it writes it.
+        return {name: data for name, data in files.items() if data}
+
+
+@contextmanager
+def _convert_read_errors(program_name: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise VerificationError(
+            f"cannot read the files of program {program_name!r}, so no result is signed: {error}"
+        ) from error
+
+
+def _find_entry_point(program_name: str) -> EntryPoint:
+    for entry_point in entry_points(group=ENTRY_POINT_GROUP, name=program_name):
+        return entry_point
+    raise VerificationError(f"program {program_name!r} is not installed, so no result is signed")
 
 
 def create_release_guard(program_name: str) -> ReleaseGuard | None:
@@ -127,12 +176,14 @@ def verify_installed_program(program: Program, program_digest: Digest | None) ->
     # A manifest from before releases were pinned has the whole digest of the behaviour.
     if program_digest is None or program_digest == behavior_digest:
         return
-    if program_digest[_BEHAVIOR_BYTES:] != compute_release_digest(name)[_BEHAVIOR_BYTES:]:
+    with _convert_read_errors(name):
+        release_digest, has_changed = compute_release_digest(name), has_release_changed(name)
+    if program_digest[_BEHAVIOR_BYTES:] != release_digest[_BEHAVIOR_BYTES:]:
         raise VerificationError(
             f"the installed release of program {name!r} has another version or other source "
             "files than the run's; install the release that `init` used"
         )
-    if has_release_changed(name):
+    if has_changed:
         raise VerificationError(
             f"this process imported program {name!r} before its present release was installed; "
             "start it again"
@@ -148,13 +199,13 @@ def compute_release_digest(program_name: str) -> Digest:
 
 
 def _list_package_names(program_name: str) -> set[str]:
-    entry_point = entry_points(group=ENTRY_POINT_GROUP)[program_name]
+    entry_point = _find_entry_point(program_name)
     module_names = entry_point.module, find_program_class(program_name).__module__
     return {name.partition(".")[0] for name in module_names} - {"roundledger"}
 
 
 def _hash_packages(program_name: str, package_names: Iterable[str]) -> Digest:
-    entry_point = entry_points(group=ENTRY_POINT_GROUP)[program_name]
+    entry_point = _find_entry_point(program_name)
     sources: dict[str, bytes] = {}
     for name in package_names:
         sources |= _read_sources(name)

@@ -26,6 +26,7 @@ from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.installed_programs import (
+    ReleaseChangedError,
     ReleaseGuard,
     create_release_guard,
     verify_installed_program,
@@ -49,9 +50,12 @@ class NoResultError(RoundledgerError):
 def _verify_release(guard: ReleaseGuard) -> None:
     try:
         guard.verify_unchanged()
-    except VerificationError as error:
+    except ReleaseChangedError as error:
         # Only a restart discards what this process and its workers have loaded since.
         raise CorruptMemoryError(str(error)) from error
+    except VerificationError as error:
+        # A new process would accept a changed dependency, because no manifest pins it.
+        raise ExecutionFailedError(str(error)) from error
 
 
 class Evaluator:
@@ -109,8 +113,7 @@ class Evaluator:
 
     async def verify_release(self) -> None:
         """Call after a worker's reply, because a worker reads the same files of a plug-in."""
-        if self._engine.verify_environment:
-            await asyncio.to_thread(self._engine.verify_environment)
+        await self._engine.run_environment_check()
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
         """Execute `slot` once. Only an equal result of somebody else confirms this one."""

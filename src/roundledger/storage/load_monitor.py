@@ -1,0 +1,216 @@
+"""Detects that a running plug-in loads a file which has changed since its self-test.
+
+An audit hook checks each module, shared library and data file as the process loads it. A change of
+any other file cannot reach a result. See journal/replaced-dependencies.md.
+"""
+
+import csv
+import hashlib
+import os
+import sys
+import time
+from base64 import urlsafe_b64encode
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from functools import cache
+from importlib.metadata import distributions
+from importlib.util import source_from_cache
+from inspect import getmodulename
+from pathlib import Path
+from traceback import walk_stack
+from types import ModuleType
+from typing import Any
+
+from roundledger.storage.imported_files import is_third_party, list_replaced_modules, read_identity
+
+# The index of the path among the arguments of each audit event. `import` has one for extensions.
+_PATH_INDEXES = {"open": 0, "import": 1, "ctypes.dlopen": 0, "os.rename": 1}
+_CACHE_DIRECTORY_NAME = "__pycache__"
+# Linux stamps files with this clock, which is up to one tick behind `time.time_ns`.
+_CLOCK_REALTIME_COARSE = 5
+
+# The latest monitor of each top package of a plug-in.
+_monitors: dict[str, tuple[ModuleType, "LoadMonitor"]] = {}
+
+
+class LoadMonitor:
+    """Compares files with their state at its creation, until another monitor replaces it."""
+
+    def __init__(self, package_names: Collection[str]) -> None:
+        self._package_names = package_names
+        self._start_ns = (
+            time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+            if sys.platform == "linux"
+            else time.time_ns()
+        )
+        self._search_paths = set(map(_normalize_path, sys.path))
+        self._module_names = set(sys.modules)
+        self._recorded_digests = _read_recorded_digests()
+        self._own_digests = {path: _hash_file(path) for path in _iterate_files(package_names)}
+        self._verified_identities: dict[Path, object] = {}
+        self._loaded_paths: set[Path] = set()
+        self._written_paths: set[Path] = set()
+        # A file can change between the hook's check and the read, so each is checked once more.
+        self._pending_paths: set[Path] = set()
+        self._changed_path: Path | None = None
+        _monitors.update({name: (sys.modules[name], self) for name in package_names})
+        _install_hook()
+
+    def find_changed_file(self) -> Path | None:
+        """Return a changed file that a result may depend on. After `OSError`, try again."""
+        # Native code opens files without an audit event.
+        installed_paths = {
+            path for path in self._own_digests if str(path) in self._recorded_digests
+        }
+        for path in self._pending_paths | installed_paths:
+            if self._has_changed(path):
+                self._changed_path = self._changed_path or path
+            self._pending_paths.discard(path)
+        return self._changed_path
+
+    def find_outdated_file(self, module_paths: Collection[Path]) -> Path | None:
+        """Also return a file that changed after the process had loaded it."""
+        paths = (*module_paths, *self._own_digests, *self._loaded_paths)
+        return self.find_changed_file() or next(filter(self._has_changed, paths), None)
+
+    def observe_access(self, path: Path, caller_names: set[str], is_write: bool) -> None:
+        is_import = "importlib._bootstrap" in caller_names
+        is_training = any(name.startswith("roundledger.training.") for name in caller_names)
+        is_plugin = any(name.partition(".")[0] in self._package_names for name in caller_names)
+        if not ((is_import or is_training or is_plugin) and self._find_module_file(path)):
+            return
+        if is_write:
+            self._written_paths.add(path)
+            return
+        self._loaded_paths.add(path)
+        self._pending_paths.add(path)
+        if self._has_changed(path):
+            self._changed_path = self._changed_path or path
+            if is_import and is_training and is_plugin:
+                # Numba would cache a mixture of two releases, which would survive a restart.
+                raise ImportError(f"{path} has changed since the self-test")
+
+    def _has_changed(self, path: Path) -> bool:
+        if path in self._written_paths or not path.is_file():
+            return False
+        changed_ns = path.stat().st_ctime_ns
+        if self._verified_identities.get(path) == (identity := (read_identity(path), changed_ns)):
+            return False
+        if self._differs_from_start(path, changed_ns):
+            return True
+        self._verified_identities[path] = identity
+        return False
+
+    def _differs_from_start(self, path: Path, changed_ns: int) -> bool:
+        if path in self._own_digests:
+            return _hash_file(path) != self._own_digests[path]
+        recorded_digest = self._recorded_digests.get(str(path))
+        if recorded_digest and _hash_file(path) == recorded_digest:
+            return False
+        if _read_recorded_digests().get(str(path)) != recorded_digest:
+            return True
+        module_file = self._find_module_file(path) or path
+        has_file_list = str(module_file) in self._recorded_digests or (
+            module_file in self._own_digests and module_file.stem == "__init__"
+        )
+        # A file that no installer lists, in a package whose files are all known, is a cache.
+        is_generated = has_file_list and not recorded_digest
+        return not is_generated and self._start_ns <= changed_ns <= time.time_ns()
+
+    def _find_module_file(self, path: Path) -> Path | None:
+        """Return the file of the imported package or module that `path` belongs to, if any."""
+        for directory in reversed(path.parents):
+            if directory in _list_directories(directory.name):
+                is_installed = self._is_installed(directory.name, directory.parent)
+                return directory / "__init__.py" if is_installed else None
+        if str(path) in self._recorded_digests:
+            return None if path.parent.suffix == ".dist-info" else path
+        if module_name := getmodulename(path):
+            return path if self._is_installed(module_name, path.parent) else None
+        module_files = filter(None, map(_get_module_file, self._package_names))
+        return next((item for item in module_files if item.parent == path.parent), None)
+
+    def _is_installed(self, module_name: str, directory: Path) -> bool:
+        """A compiler such as Triton imports the modules that it generates from elsewhere."""
+        was_importable = directory in self._search_paths or module_name in self._module_names
+        return was_importable and is_third_party(module_name)
+
+
+def find_outdated_file(package_name: str) -> Path | None:
+    """Return a file of which this process holds another version than a new process would."""
+    module_paths = [_normalize_path(path) for path in list_replaced_modules().values()]
+    module, monitor = _monitors.get(package_name, (None, None))
+    if monitor and module is sys.modules.get(package_name):
+        return monitor.find_outdated_file(module_paths)
+    return next(iter(module_paths), None)
+
+
+@cache
+def _install_hook() -> None:
+    sys.addaudithook(_handle_audit_event)
+
+
+def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event not in _PATH_INDEXES:
+        return
+    if not isinstance(name := arguments[_PATH_INDEXES[event]], str | bytes | os.PathLike):
+        return
+    frames = walk_stack(sys._getframe())
+    _, *caller_names = (str(frame.f_globals.get("__name__")) for frame, _ in frames)
+    if __name__ in caller_names:
+        return
+    flags = arguments[2] if event == "open" else os.O_RDONLY
+    is_write = event == "os.rename" or bool(flags & (os.O_WRONLY | os.O_RDWR))
+    for monitor in {monitor for _, monitor in list(_monitors.values())}:
+        # `find_changed_file` repeats a check that failed. A cache of Numba has no source.
+        with suppress(OSError, ValueError):
+            path = _normalize_path(os.fsdecode(name))
+            if path.parent.name == _CACHE_DIRECTORY_NAME or _is_prefixed_bytecode(path):
+                path = Path(source_from_cache(path))
+            monitor.observe_access(path, set(caller_names), is_write)
+
+
+def _is_prefixed_bytecode(path: Path) -> bool:
+    return bool(sys.pycache_prefix) and path.is_relative_to(str(sys.pycache_prefix))
+
+
+def _normalize_path(name: str) -> Path:
+    """Resolve only directories, because an installer may link each file to its cache."""
+    path = Path(name)
+    return path.resolve() if path.is_dir() else path.parent.resolve() / path.name
+
+
+def _list_directories(module_name: str) -> list[Path]:
+    return [_normalize_path(path) for path in getattr(sys.modules.get(module_name), "__path__", ())]
+
+
+def _get_module_file(module_name: str) -> Path | None:
+    path = getattr(sys.modules.get(module_name), "__file__", None)
+    return _normalize_path(path) if path else None
+
+
+def _iterate_files(package_names: Collection[str]) -> Iterator[Path]:
+    for name in package_names:
+        paths = [path for directory in _list_directories(name) for path in directory.rglob("*")]
+        for path in paths or filter(None, [_get_module_file(name)]):
+            is_readable = path.is_file() and os.access(path, os.R_OK)
+            if is_readable and path.parent.name != _CACHE_DIRECTORY_NAME:
+                yield path
+
+
+def _read_recorded_digests() -> dict[str, str]:
+    """Return the digests that installers have written to `RECORD` files, by path."""
+    digests = {}
+    for distribution in distributions():
+        directory = _normalize_path(str(distribution.locate_file("")))
+        for row in csv.reader((distribution.read_text("RECORD") or "").splitlines()):
+            if len(row) > 1 and row[1]:
+                digests[os.path.normpath(f"{directory}/{row[0]}")] = row[1]
+    return digests
+
+
+def _hash_file(path: Path) -> str:
+    """Return the digest in the notation of `RECORD`."""
+    with path.open("rb") as file:
+        digest = hashlib.file_digest(file, "sha256").digest()
+    return f"sha256={urlsafe_b64encode(digest).decode().rstrip('=')}"
