@@ -280,3 +280,29 @@ def test_rotation_of_a_copied_directory_replaces_no_later_secret(tmp_path, node_
         restore_owner_directory("backup")
         assert "nothing was submitted" in run_failing("submit", path, older_path, "--sign-again")
         assert len(list_keys(path)) == 1
+
+
+def test_repeated_command_supersedes_earlier_files_as_a_new_one_does(path, tmp_path):
+    run_with_lost_replies("pause", path, is_delivered=False)
+    run_json("resume", path, "--output", tmp_path / "order")
+    run_json("pause", path)
+    assert "is already applied" in run_failing("submit", path, tmp_path / "order")
+
+
+def test_repeated_command_applies_again_only_what_the_owner_has_undone(path):
+    run_with_lost_replies("resume", path)
+    run_json("pause", path)
+    run_with_lost_replies("resume", path)
+    applied = list_orders(path)
+    assert len(list_actions(path, orders.Resume)) == 2
+
+    async def report_divergence(order, send_request):
+        if order.body == applied[-1].body:
+            raise InvalidRequestError("applied earlier and has been undone")
+        return await send_request()
+
+    with intercept_orders(report_divergence):
+        assert "has undone it since" in run_failing("resume", path)
+        assert list_orders(path) == applied
+        run_json("resume", path)
+    assert len(list_actions(path, orders.Resume)) == 3

@@ -11,7 +11,7 @@ from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, Or
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import AuthorizedOrder, split_authorization
-from roundledger.protocol.orders import Action, Order, Reinstate
+from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate, Resume
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import Signed, verify_signature
@@ -151,6 +151,17 @@ async def _settle_order(
     return order
 
 
+async def _is_undone_by_run(session: Session, run: Run, order: Order) -> bool:
+    """Return whether the refused `order` had applied until a conviction or a divergence."""
+    if not isinstance(order.action, Pardon | Resume):
+        return False
+    applied = [item.body for item in await fetch_orders(session, run)]
+    if order not in applied:
+        return False
+    later_actions = [item.action for item in applied[applied.index(order) :]]
+    return isinstance(order.action, Pardon) or Pause() not in later_actions
+
+
 async def _issue_order(
     session: Session, owner: Owner, action: Action, sign_order: Callable[[Action], Signed[Order]]
 ) -> Signed[Order]:
@@ -158,7 +169,15 @@ async def _issue_order(
     if earlier := next(unconfirmed, None):
         with _report_unknown_outcome(earlier):
             if await confirm_order(session, earlier):
+                # Its number is old, but the owner expects each command to supersede earlier files.
+                await confirm_order(session, owner.sign_order(EMPTY_ACTION))
                 return earlier
+            if await _is_undone_by_run(session, owner.run, earlier.body):
+                owner.delete_unconfirmed_order(action)
+                raise InvalidRequestError(
+                    f"order {describe_order(earlier)} of the interrupted command was applied, and "
+                    "the run has undone it since; repeating the command now issues a second one"
+                )
     order = sign_order(action)
     owner.save_unconfirmed_order(order)
     with _report_unknown_outcome(order):
