@@ -28,7 +28,8 @@ def owners(tmp_path):
 def list_accepted_names(owner, *actions):
     node = owner.directory.get_node_directory("replica-0")
     identity, caller_keys = node.read_peer_identity(owner.run, "replica-0"), {}
-    Membership({}, identity, caller_keys, Mock(), Mock(), ()).admit_referees(build_state(*actions))
+    urls, state = node.read_config().addresses.urls, build_state(*actions)
+    Membership(urls, identity, caller_keys, Mock(), Mock(), ()).admit_referees(state)
     return list(caller_keys)
 
 
@@ -67,3 +68,11 @@ def test_nodes_refuse_the_referees_and_the_files_of_replaced_keys(owners, tmp_pa
     shutil.copytree(backup / "nodes", path / "nodes", dirs_exist_ok=True)
     with start_cluster(path):
         run_json("pause", path)
+
+
+def test_rotation_admits_no_referee_whose_order_is_not_in_the_ledger(owners):
+    owner, _ = owners
+    action = create_referee(owner, "127.0.0.1", None, [])
+    rotate_node_keys(owner, "aggregator-0")
+    assert sorted(list_accepted_names(owner)) == ["aggregator-0", "referee-0", "replica-0"]
+    assert "referee-1" in list_accepted_names(owner, action)

@@ -38,6 +38,12 @@ class Membership:
         """`identity` is that of `transport`, and `caller_keys` are the peers of `server`."""
         self._node_urls = node_urls
         self._peer_keys = identity.peer_keys
+        # `amend keys` works offline, so it also lists referees whose order never applied.
+        self._pending_keys = {
+            name: self._peer_keys.pop(name)
+            for name in NodeRole.REFEREE.select_names(self._peer_keys)
+            if name not in node_urls
+        }
         self._caller_keys = caller_keys
         self._transport = transport
         self._server = server
@@ -45,6 +51,7 @@ class Membership:
         self._key_generation = identity.key_generation
         # For the tables that only this object changes.
         self.constants = Constants()
+        self.constants.add_values(pending_keys=self._pending_keys)
         self._applied_count = 0
         self._removed_names: set[str] = set()
 
@@ -77,7 +84,9 @@ class Membership:
         if name in self._removed_names:
             raise ConfigurationError(f"{name} is removed for good")
         verify_referee_order(action)
-        if name not in self._peer_keys:
+        if name in self._pending_keys:
+            self._peer_keys[name] = self._pending_keys[name]
+        elif name not in self._peer_keys:
             # Files from a restored run directory lack the key that has replaced the order's.
             verify_key_generation(action, self._key_generation)
             for context in filter(None, self._tls_contexts):
