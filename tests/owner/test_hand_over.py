@@ -1,5 +1,6 @@
 """`hand-over` refuses before it ends the old run, and its successor follows the ledger."""
 
+import asyncio
 import random
 import re
 import shutil
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from roundledger.cli.orders import query_cluster
 from roundledger.client.session import Session
+from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.owner import handover, parent_exclusions
 from roundledger.owner.creation import create_run
@@ -30,7 +32,11 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
+from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
+from roundledger.server.config import NodeSettings
+from roundledger.storage.local_files import read_file
 from roundledger.storage.settings_files import read_settings
+from roundledger.verify.ancestry import AncestorSources, fetch_ancestry
 from tests.support.commands import (
     create_small_run,
     list_orders,
@@ -564,3 +570,35 @@ def test_shared_text_can_be_accepted_without_the_parents_servers(old, new, tmp_p
     assert "excluded data" in run_failing("init", new, *options, "--skip-exclusions")
     (tmp_path / "text").write_text(SHARED_TEXT.replace(document, ""))
     run_json("init", new, *options, "--skip-exclusions")
+
+
+def test_successor_gets_the_secret_key_file_of_the_archive(old, new, tmp_path):
+    node, name = Owner(old).directory.get_node_directory("aggregator-0"), "keys/archive.secret"
+    aggregator = AggregatorSettings(archive=ArchiveSettings("https://s3.invalid", "b", "id", name))
+    node.write_config(replace(node.read_config(), settings=NodeSettings(aggregator=aggregator)))
+    result = run_command("hand-over", old, tmp_path / "without")
+    assert result.returncode == 0 and f"aggregator-0 needs {name}" in result.stderr
+    (node.path / name).write_text("secret")
+    run_json("hand-over", old, new)
+    assert read_file(new / "nodes/aggregator-0" / name, 100, is_secret=True) == b"secret"
+
+
+def test_an_ancestor_on_a_slow_link_is_checked(old, new, tmp_path, monkeypatch):
+    url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
+    run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
+    run_json("hand-over", old, new)
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    original_call = HttpTransport.call
+
+    async def call_over_slow_link(*arguments, timeout_ms):
+        if timeout_ms < 5000:
+            raise UnavailableError("no reply")
+        return await original_call(*arguments, timeout_ms=timeout_ms)
+
+    monkeypatch.setattr(HttpTransport, "call", call_over_slow_link)
+    options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--text", tmp_path / "text")
+    result = run_command("init", tmp_path / "third", *options)
+    run_json("withdraw", old, "1-", "--reason", "poisoned")
+    ancestry = asyncio.run(fetch_ancestry(Owner(new).run.manifest, AncestorSources()))
+    assert (ancestry.has_advisory, result.returncode) == (True, 1)
+    assert "excluded data" in result.stderr

@@ -1,6 +1,7 @@
 """Nothing reproduces the delta of an abandoned commit that summed a fake."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -51,3 +52,17 @@ def test_replay_skips_no_verdict_whose_base_it_derives(finished_run, export_copy
         path.rename(directory.get_lost_delta_path(bytes.fromhex(path.stem)))
     with pytest.raises(VerificationError, match="is not abandoned"):
         replay_export(export_copy)
+
+
+def test_a_forged_marker_hides_no_round_and_no_verdict_silently(export_copy):
+    expected, unchecked_count = replay_export(export_copy), 0
+    for path in list(export_copy.glob("deltas/*.bin")):
+        marker = path.rename(path.with_suffix(".lost"))
+        with suppress(VerificationError):
+            report = replay_export(export_copy)
+            count = len(report.unchecked_verdict_slots)
+            report.checked_counts["referee_reexecutions"] += count
+            assert report.checked_counts == expected.checked_counts
+            unchecked_count += count
+        marker.rename(path)
+    assert unchecked_count

@@ -51,6 +51,7 @@ def hand_over_run(
     from roundledger.owner.handover import Predecessor, fetch_successor_draft
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
+    from roundledger.owner.successor_cluster import copy_archive_secrets
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 
@@ -73,4 +74,6 @@ def hand_over_run(
     predecessor = Predecessor(
         owner, print_notes, ancestors, skip_ancestors, round_number, skip_exclusions
     )
-    report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)
+    created = create_run(successor_directory, settings, predecessor=predecessor)
+    print_notes(*copy_archive_secrets(owner.directory, successor, settings.nodes))
+    report_run(created, as_json)

@@ -83,6 +83,7 @@ def build_successor_settings(owner: Owner) -> RunSettings:
             model,
             data=tuple(map(resolve_name, model.data)),
             validation_data=tuple(map(resolve_name, model.validation_data)),
+            dataset_url=parent.recipe.shards.url if parent.recipe.shards else None,
         )
     return replace(
         settings,

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
+from roundledger.client.connection import connect_run
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.tls import CertificateId
@@ -28,7 +28,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.training.dataset import Dataset, PartialDataset, count_chunks
-from roundledger.verify.ancestry import ANCESTOR_RETRY_TIMEOUT_MS, Ancestry
+from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.checkpoint_source import read_source
 
 
@@ -38,7 +38,6 @@ class _Ancestor:
     run_id: Digest
     urls: Sequence[str]
     shards_path: Path | None = None
-    timeout_ms: int = ANCESTOR_RETRY_TIMEOUT_MS
     revoked: frozenset[CertificateId] = frozenset()
 
     @asynccontextmanager
@@ -51,9 +50,7 @@ class _Ancestor:
             run_id=self.run_id,
             system_roots=True,
             revoked=self.revoked,
-            retry_timeout_ms=self.timeout_ms,
         ) as connection:
-            connection.session.retry_timeout_ms = DEFAULT_RETRY_TIMEOUT_MS
             yield connection.session
 
 
@@ -79,10 +76,9 @@ class ParentExclusions:
             node_urls = directory.read_urls().urls
             urls += map(node_urls.__getitem__, NodeRole.REPLICA.select_names(node_urls))
             self.saved.update(read_fingerprints(directory.owner_path))
-        timeout_ms = DEFAULT_RETRY_TIMEOUT_MS if parent.urls else ANCESTOR_RETRY_TIMEOUT_MS
         shards_path = directory.shards_path if directory else None
         revoked = directory.read_revocations() if directory else frozenset()
-        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, timeout_ms, revoked)
+        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, revoked)
         own = await self._ask_run(self._parent, is_required=bool(parent.urls))
         if len(own.exclusions if own else ()) < source.exclusion_count:
             if not self.skips_failures:

@@ -1,19 +1,24 @@
 """A successor's servers start as the old run's are now, which its run.toml does not record."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import cycle, islice
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
 from roundledger.network.tls import select_valid_urls
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.placement import LOOPBACK_HOST, normalize_host
+from roundledger.owner.placement import LOOPBACK_HOST, normalize_host, plan_placement
 from roundledger.owner.referees import apply_membership
 from roundledger.owner.settings import ClusterSettings, RunSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import NodeConfig, NodeSettings
+from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
 
 def apply_deployment(
@@ -24,21 +29,58 @@ def apply_deployment(
     has_referee_orders = any(isinstance(item, AddReferee | RemoveReferee) for item in actions)
     nodes = map(directory.get_node_directory, urls)
     configs = [node.read_config() for node in nodes if node.config_path.exists()]
+    manifest = directory.read_run().manifest
+    cluster = replace(
+        settings.cluster,
+        replica_count=len(manifest.replica_keys),
+        own_certificates=directory.read_urls().own_certificates,
+    )
     return replace(
         settings,
-        cluster=_apply_hosts(settings.cluster, hosts, has_referee_orders),
+        name=manifest.name,
+        cluster=_apply_groups(_apply_hosts(cluster, hosts, has_referee_orders), manifest),
         nodes=_apply_node_settings(settings.nodes, configs),
     )
+
+
+def copy_archive_secrets(old: RunDirectory, new: RunDirectory, settings: NodeSettings) -> list[str]:
+    """Give each new aggregator the old run's `secret_key_file`. Return notes on missing ones."""
+    if (archive := settings.aggregator.archive) is None:
+        return []
+    notes, file_name = [], archive.secret_key_file
+    for name in NodeRole.AGGREGATOR.select_names(new.read_urls().urls):
+        target = (new.nodes_path / name / file_name).resolve()
+        nodes = (old.nodes_path / name, *sorted(old.nodes_path.glob("aggregator-*")))
+        for node in nodes if target.is_relative_to(new.path.resolve()) else ():
+            with suppress(ConfigurationError):
+                if not target.exists():
+                    secret = read_file(node / file_name, MAX_RECORD_FILE_BYTES)
+                    write_file(target, secret, is_secret=True)
+        if not (Path(file_name).is_absolute() or target.exists()):
+            notes.append(f"{name} needs {file_name}, the archive's secret key, before it starts.")
+    return notes
+
+
+def _apply_groups(cluster: ClusterSettings, manifest: Manifest) -> ClusterSettings:
+    """Keep unset counts where possible, so that they follow an edit of the draft."""
+    groups = manifest.stripe_groups
+    with suppress(ConfigurationError):
+        if plan_placement(cluster, len(groups)).stripe_groups == groups:
+            return cluster
+    return replace(cluster, aggregator_count=1 + max(map(max, groups)), copy_count=len(groups[0]))
 
 
 def _apply_hosts(
     cluster: ClusterSettings, hosts: dict[str, str], has_referee_orders: bool
 ) -> ClusterSettings:
-    machines = tuple(
-        hosts.get(NodeRole.REPLICA.format_name(index))
-        or hosts.get(NodeRole.AGGREGATOR.format_name(index), machine)
-        for index, machine in enumerate(cluster.machines)
+    replicas, aggregators = (
+        [hosts[name] for name in map(role.format_name, range(len(hosts))) if name in hosts]
+        for role in (NodeRole.REPLICA, NodeRole.AGGREGATOR)
     )
+    used = replicas + aggregators[len(replicas) : len(cluster.machines)]
+    machines = tuple(dict.fromkeys((*used, *cluster.machines[len(used) :])))
+    if machines == (LOOPBACK_HOST,) and not cluster.machines:
+        machines = ()
     cluster = replace(cluster, machines=machines)
     planned = cycle(map(normalize_host, cluster.referee_machines or machines or [LOOPBACK_HOST]))
     current = tuple(hosts[name] for name in NodeRole.REFEREE.select_names(hosts))

@@ -20,9 +20,6 @@ from roundledger.verify.certificates import (
 )
 from roundledger.verify.downloads import fetch_current_certificate, fetch_ledger_notice
 
-# Short, because the servers of an ancestor are often shut down for good.
-ANCESTOR_RETRY_TIMEOUT_MS = 2_000
-
 
 @dataclass(frozen=True)
 class AncestorSources:
@@ -139,11 +136,7 @@ async def _fetch_parent(
         notice = None
         with suppress(RoundledgerError):
             async with connect_run(
-                urls,
-                owner_key,
-                system_roots=True,
-                revoked=sources.revoked,
-                retry_timeout_ms=ANCESTOR_RETRY_TIMEOUT_MS,
+                urls, owner_key, system_roots=True, revoked=sources.revoked
             ) as connection:
                 session, run = connection.session, connection.run
                 if run.run_id == link.run_id:

@@ -1,0 +1,35 @@
+"""A successor's servers start as the old run's are."""
+
+import pytest
+
+from roundledger.owner.handover import build_successor_settings
+from roundledger.owner.placement import plan_placement
+from roundledger.owner.successor_cluster import apply_deployment
+from tests.owner.test_hand_over import edit_run_file
+from tests.support.commands import create_small_run
+
+MACHINES = ("a.invalid", "b.invalid", "c.invalid")
+
+
+@pytest.mark.parametrize(
+    "cluster", [{}, {"machines": MACHINES}, {"machines": MACHINES, "copy_count": 2}]
+)
+@pytest.mark.parametrize(
+    "edits",
+    [
+        {"replica_count": 1, "name": '"scratch"', "own_certificates": "true"},
+        {"copy_count": 1},
+        {"aggregator_count": 9},
+        {"machines": '["a.invalid"]'},
+    ],
+)
+def test_draft_ignores_the_edits_that_the_old_run_ignores(tmp_path, cluster, edits):
+    owner = create_small_run(tmp_path, **cluster)
+
+    def describe_draft():
+        settings = apply_deployment(build_successor_settings(owner), owner.directory, [])
+        return settings.name, settings.cluster.own_certificates, plan_placement(settings.cluster, 1)
+
+    expected = describe_draft()
+    edit_run_file(tmp_path, **edits)
+    assert describe_draft() == expected
