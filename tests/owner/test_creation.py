@@ -166,3 +166,12 @@ def test_operator_keeps_its_invite_key_in_a_successor_that_inherits_its_invites(
     [same], [other] = (owner.create_invitations(1, operator=name) for name in ("lab a", "Lab B"))
     assert inherited.invite.body.invite_key == same.invite.body.invite_key
     assert inherited.invite.body.invite_key != other.invite.body.invite_key
+
+
+def test_creation_keeps_the_incomplete_downloads_of_other_programs(tmp_path):
+    paths = [tmp_path / ".incomplete" / name / "part-1.txt" for name in ("corpus", "files")]
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        path.touch()
+    create_small_run(tmp_path, replica_count=1)
+    assert all(path.exists() for path in paths)

@@ -9,7 +9,8 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.disk import FileDisk, lock_directory
 from roundledger.storage.local_files import write_file
 
-STAGING_NAME = ".incomplete"
+# It is deleted with all its content, so no other program may use the name.
+STAGING_NAME = ".roundledger-incomplete"
 # While it exists, the files that have left the staging directory belong to the interrupted command.
 _MARKER_NAME = f"{STAGING_NAME}/publishing"
 _FILES_NAME = f"{STAGING_NAME}/files"
