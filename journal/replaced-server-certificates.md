@@ -14,7 +14,8 @@ listed authorities instead, which missed those that a restored directory had nev
 
 **The owner's other runs.** An independent test of the tools, by a model that had not written the code, replaced a node's keys in both runs of a hand-over.
 The successor's commands still accepted the predecessor's stolen certificate: one owner key certifies both, and each directory lists only its own
-revocations. Commands now refuse any certificate that another run's authority issued. A directory without the list cannot know it, so the page on `submit` names the file.
+revocations. Commands now refuse any certificate that another run's authority issued. A directory without the list cannot know it, so each order file now carries the list, unsigned, since it only refuses.
+Before that, a stolen replica confirmed the rotation itself to such a directory (`test_submit_takes_the_revocations_from_the_order_file`).
 
 **Volunteers and readers.** A rotation now replaces every node's certificate, and a client refuses a generation below the highest that it has seen
 of that run, also on a pooled connection. One genuine node therefore ends the thief's access, and a volunteer stores the number. I had rejected this,

@@ -5,8 +5,9 @@
 **Cause.** They staged their files under that name, which download tools use too.
 
 **Fix.** The staging directory is `.roundledger-incomplete`. Deleting only the command's own entries would still have hit a user's `.incomplete/files` or `shards`.
-`export` has a `.download`, but refuses a directory that is neither empty nor an export.
+`export` had the same fault with `.download`, in a directory with only hidden files. It now refuses that directory.
 
 **Cost.** If an earlier release was killed while it moved its staged files, the repeated command asks for a new directory.
 
-**Test.** `test_creation_keeps_the_incomplete_downloads_of_other_programs` in `tests/owner/test_creation.py`.
+**Tests.** `test_hidden_downloads_of_another_program_are_kept` in `tests/verify/test_export_safety.py`, and
+`test_creation_keeps_the_incomplete_downloads_of_other_programs` in `tests/owner/test_creation.py`.

@@ -85,6 +85,8 @@ def format_type(field_type, rows):
             return " or ".join(f'"{member.value}"' for member in cls)
         case inspect.CollectionType(item_type=item_type):
             return f"[{format_type(item_type, rows)}]"
+        case inspect.TupleType(item_types=item_types):
+            return f"[{', '.join(format_type(item, rows) for item in item_types)}]"
         case inspect.DictType(key_type=key_type, value_type=value_type):
             return f"{{{format_type(key_type, rows)}: {format_type(value_type, rows)}}}"
     return SCALAR_NAMES[type(field_type)]

@@ -191,3 +191,15 @@ def test_directory_with_only_the_manifest_and_urls_refuses_a_replaced_certificat
     with suppress(UnavailableError):
         reply = call_server(stolen_context, RunDirectory(tmp_path / "public").read_trust())
     assert reply is None
+
+
+def test_submit_takes_the_revocations_from_the_order_file(tmp_path):
+    path, public, order_path = tmp_path / "run", tmp_path / "public", tmp_path / "rotation.order"
+    create_small_run(path, replica_count=1, tls_on_loopback=True)
+    public.mkdir()
+    shutil.copy(path / "manifest.bin", public)
+    with start_cluster(stolen := shutil.copytree(path, tmp_path / "stolen")):
+        shutil.copy(stolen / "ephemeral-urls.toml", public / "urls.toml")
+        run_json("amend", "keys", path, "replica-0", "--output", order_path)
+        result = run_command("submit", public, order_path)
+    assert result.returncode == 1 and "has replaced this certificate" in result.stderr

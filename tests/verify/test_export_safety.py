@@ -172,3 +172,11 @@ def test_stale_mirror_does_not_hide_a_stored_advisory(finished_run, export_copy)
 
     with pytest.raises(VerificationError, match="stored ledger has a later advisory"):
         finished_run.query_mirror(serve_early, export_run, export_copy)
+
+
+def test_hidden_downloads_of_another_program_are_kept(finished_run, tmp_path):
+    (path := tmp_path / ".download/part-1.txt").parent.mkdir()
+    path.touch()
+    with pytest.raises(ConfigurationError, match="is not empty"):
+        finished_run.query_cluster(export_run, tmp_path)
+    assert path.exists()

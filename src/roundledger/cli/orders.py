@@ -161,17 +161,14 @@ def submit_order_file(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml.
-
-    After `amend keys`, also copy revoked-certificates.bin, or replaced certificates are accepted.
-    """
+    """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.orders import submit_signed_orders
     from roundledger.owner.renumbering import sign_orders_again
-    from roundledger.owner.signing import Owner, read_order_file
+    from roundledger.owner.signing import Owner, read_order_file, read_order_revocations
 
-    run_directory = RunDirectory(directory)
-    orders = read_order_file(order_file, run_directory.read_run())
+    orders = read_order_file(order_file, RunDirectory(directory).read_run())
+    run_directory = RunDirectory(directory, read_order_revocations(order_file))
     owner = Owner(directory) if sign_again else None
 
     async def submit_file(session: Session) -> Sequence[Signed[Order]]:
@@ -279,7 +276,7 @@ def save_orders(
 
     orders = [owner.sign_order(action) for action in actions]
     owner.save_order_number()
-    write_order_file(output, orders)
+    write_order_file(output, orders, owner.directory.read_revocations())
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
 

@@ -35,8 +35,10 @@ class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
 class RunDirectory:
     """Only `owner/` and `nodes/` hold secrets. The rest suffices to read and to submit orders."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, revoked: frozenset[CertificateId] = frozenset()) -> None:
+        """`revoked` adds to the directory's own revocations."""
         self.path = path
+        self._revoked = revoked
         self.run_file_path = path / "run.toml"
         self.urls_path = path / "urls.toml"
         # Takes precedence while a local cluster on ephemeral ports holds its lock.
@@ -102,9 +104,9 @@ class RunDirectory:
 
     def read_revocations(self) -> frozenset[CertificateId]:
         if not self.revocations_path.exists():
-            return frozenset()
+            return self._revoked
         path = self.revocations_path
-        return frozenset(read_record_file(path, _REVOCATIONS_KIND, list[CertificateId]))
+        return self._revoked.union(read_record_file(path, _REVOCATIONS_KIND, list[CertificateId]))
 
     def revoke_certificates(self, certificate_ids: Iterable[CertificateId]) -> None:
         if revoked := sorted(self.read_revocations().union(certificate_ids)):

@@ -13,7 +13,7 @@ from msgspec.structs import fields
 from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import find_state_home
 from roundledger.network.certificates import RunAuthority
-from roundledger.network.tls import normalize_url
+from roundledger.network.tls import CertificateId, normalize_url
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned
@@ -76,6 +76,8 @@ class _InviteCount(Record, frozen=True):
 
 class _OrderFile(Record, frozen=True):
     orders: tuple[AuthorizedOrder, ...]
+    # The directory from which the file is submitted may lack these.
+    revoked_certificates: tuple[CertificateId, ...] = ()
 
 
 def generate_seed() -> KeySeed:
@@ -335,9 +337,15 @@ class Owner:
         return new
 
 
-def write_order_file(path: Path, orders: Sequence[Signed[Order]]) -> None:
+def write_order_file(
+    path: Path, orders: Sequence[Signed[Order]], revoked: frozenset[CertificateId] = frozenset()
+) -> None:
     records = tuple(AuthorizedOrder(order.body, order.signature) for order in orders)
-    write_record_file(path, "orders", _OrderFile(records))
+    write_record_file(path, "orders", _OrderFile(records, tuple(sorted(revoked))))
+
+
+def read_order_revocations(path: Path) -> frozenset[CertificateId]:
+    return frozenset(read_record_file(path, "orders", _OrderFile).revoked_certificates)
 
 
 def read_order_file(path: Path, run: Run) -> tuple[Signed[Order], ...]:

@@ -49,7 +49,12 @@ from roundledger.verify.export_directory import (
     split_update,
 )
 from roundledger.verify.export_index import iterate_files, read_index, write_index
-from roundledger.verify.export_ledger import download_ledger, suppress_damage, truncate_ledger
+from roundledger.verify.export_ledger import (
+    STAGING_NAME,
+    download_ledger,
+    suppress_damage,
+    truncate_ledger,
+)
 from roundledger.verify.export_updates import MAX_PARALLEL_FILES, UpdateExporter
 from roundledger.verify.ledger_scan import BasePath, check_uncertified_entries, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
@@ -156,7 +161,7 @@ def _check_directory(root: Path, run: Run) -> None:
     if (root / MANIFEST_NAME).exists():
         if (held_run := open_export(root, owner_key=None).run) != run:
             raise ConfigurationError(f"{root} holds an export of run {held_run.run_id.hex()}")
-    elif any(root.glob("[!.]*")):
+    elif any(root.glob("[!.]*")) or (root / STAGING_NAME).exists():
         raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
     for entry in iterate_files(root) if root.exists() else ():
         if entry.is_symlink():

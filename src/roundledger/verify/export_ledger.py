@@ -17,7 +17,7 @@ from roundledger.verify.export_directory import ExportDirectory
 
 # A ledger segment ends with the entry that reaches this size. A snapshot can follow each segment.
 SEGMENT_BYTES = 128 * 1024
-_STAGING_NAME = ".download"
+STAGING_NAME = ".download"
 
 
 @contextmanager
@@ -62,7 +62,7 @@ async def download_ledger(
     held = held or origin
     stored = _Chain(origin, held.log_index, as_of.log_index)
     await asyncio.to_thread(_follow_stored_segments, directory, stored)
-    staging = ExportDirectory(directory.root / _STAGING_NAME, directory.run)
+    staging = ExportDirectory(directory.root / STAGING_NAME, directory.run)
     shutil.rmtree(staging.root, ignore_errors=True)  # An export that was killed left it.
     if stored.contains_link(as_of) and stored.contains_link(held):
         return None
@@ -151,4 +151,4 @@ def _install_segments(
             path.unlink()
     for path in sorted(staging.ledger_path.iterdir()):
         name = path.relative_to(staging.root).as_posix()
-        disk.rename_file(f"{_STAGING_NAME}/{name}", name)
+        disk.rename_file(f"{STAGING_NAME}/{name}", name)
