@@ -1,5 +1,7 @@
 """`roundledger plan` and its model."""
 
+import re
+
 import pytest
 from msgspec.structs import asdict
 
@@ -159,6 +161,15 @@ def test_backups_grow_by_the_smaller_of_the_updates_and_their_sum():
     assert forecast_disks(settings, 1).backup_bytes_per_day == 3 * get_update_bytes(recipe, 0)
     sum_bytes = 4 * len(recipe.get_stripe_range(0))
     assert forecast_disks(settings, 600).backup_bytes_per_day == 3 * sum_bytes
+
+
+@pytest.mark.parametrize("keep_backups", ["true", "false"])
+def test_plan_states_the_growth_of_backups_only_if_they_are_kept(tmp_path, keep_backups):
+    (tmp_path / "run.toml").write_text(f"[nodes.aggregator]\nkeep_backups = {keep_backups}\n")
+    output = run_command("plan", tmp_path, "--hosts", 600).stdout
+    # 960 rounds of three sums, each with 4 bytes for each of 100,352 parameters.
+    expected = ["1.2 GB"] if keep_backups == "true" else []
+    assert re.findall(r"(\S+ \w+) of backups per day", output) == expected
 
 
 def test_permanent_growth_includes_the_parities_of_an_archive():

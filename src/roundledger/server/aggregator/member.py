@@ -21,7 +21,7 @@ from roundledger.server.aggregator.repair.abandoned_commits import AbandonedComm
 from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
 from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
 from roundledger.server.aggregator.repair.archiver import Archiver
-from roundledger.server.aggregator.repair.backups import evict_backups, scrub_backups
+from roundledger.server.aggregator.repair.backups import BackupEvictor, scrub_backups
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
 from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
@@ -159,7 +159,7 @@ class GroupMember:
                 tasks.create_task(archiver.run())
                 tasks.create_task(ArchiveScrubber(store, archive, self.peers, context.random).run())
                 tasks.create_task(scrub_backups(store, self.peers, context.random))
-                tasks.create_task(evict_backups(store))
+                tasks.create_task(BackupEvictor(store).run())
             if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
                 initial = InitialStateRepairer(store, self.peers, files, context.problems)
                 tasks.create_task(initial.scrub_files())

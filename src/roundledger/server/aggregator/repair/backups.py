@@ -5,11 +5,13 @@ has space again. See journal/archived-round-backups.md.
 """
 
 import asyncio
-from contextlib import suppress
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
 from functools import partial
 from random import Random
 from typing import NoReturn
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
@@ -33,10 +35,13 @@ from roundledger.server.aggregator.store.final_index import (
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError, RetrySchedule
 from roundledger.storage.disk import DamagedRecordError, StorageError
 
 EVICTION_INTERVAL_MS = 500
+EVICTION_RETRY_DELAY_MS = 5_000
+# Rounds that keep failing precede the others at most this often.
+FAILURE_RESET_INTERVAL_MS = 60_000
 # Eviction starts this many rounds before the disk would delay a new one.
 EVICTION_MARGIN_ROUNDS = 1
 
@@ -67,34 +72,86 @@ async def scrub_backups(store: StripeStore, peers: PeerGroup, random: Random) ->
             await wait_for_rate_limit(store.stripe, byte_count)
 
 
-async def evict_backups(store: StripeStore) -> NoReturn:
-    while True:
-        await asyncio.sleep(EVICTION_INTERVAL_MS / 1000)
-        required_bytes = store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS)
-        if store.space.free_bytes < required_bytes:
-            with suppress(*RECOVERABLE_ERRORS):
-                # `space.free_bytes` is also 0 after a failed measurement.
-                free_bytes = await asyncio.to_thread(store.disk.get_free_bytes)
-                if free_bytes < required_bytes:
-                    byte_count = required_bytes - free_bytes
-                    await store.backups.evict_oldest(byte_count, partial(_may_evict, store))
+class BackupEvictor:
+    """Deletes backups while the disk is short. See journal/blocked-evictions.md."""
+
+    def __init__(self, store: StripeStore) -> None:
+        self._store = store
+        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        # From this time on, `_reset_failures` may act. It is None until the next eviction.
+        self._next_reset_ms: int | None = 0
+
+    async def run(self) -> NoReturn:
+        store = self._store
+        while True:
+            await asyncio.sleep(EVICTION_INTERVAL_MS / 1000)
+            required_bytes = store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS)
+            if store.space.free_bytes < required_bytes:
+                with suppress(*RECOVERABLE_ERRORS):
+                    # `space.free_bytes` is also 0 after a failed measurement.
+                    free_bytes = await asyncio.to_thread(store.disk.get_free_bytes)
+                    await self._free_bytes(required_bytes - free_bytes)
+
+    async def _free_bytes(self, byte_count: int) -> None:
+        async with aclosing(self._iterate_candidates()) as numbers:
+            while byte_count > 0 and (number := await anext(numbers, None)) is not None:
+                try:
+                    if await self._may_evict(number):
+                        self._retries.failures.pop(number, None)
+                        if self._reset_failures():
+                            return
+                        byte_count -= await self._store.backups.evict_backup(number)
+                        if self._next_reset_ms is None:
+                            self._next_reset_ms = get_monotonic_ms() + FAILURE_RESET_INTERVAL_MS
+                except BackoffError:
+                    raise
+                except RECOVERABLE_ERRORS as error:
+                    self._retries.record_failure(number, error, EVICTION_RETRY_DELAY_MS)
+
+    def _reset_failures(self) -> bool:
+        """The archive works, so rounds that failed in an outage return to their order."""
+        next_ms = self._next_reset_ms
+        if not self._retries.failures or next_ms is None or get_monotonic_ms() < next_ms:
+            return False
+        self._retries.failures.clear()
+        self._next_reset_ms = None
+        return True
+
+    async def _iterate_candidates(self) -> AsyncGenerator[int, None]:
+        """Yield the oldest rounds, then those with an advisory, then the failed ones in turn."""
+        store, retries, last_numbers = self._store, self._retries, []
+        advised_rounds = {int(item.slot.round_number) for item in store.ledger.state.advisories}
+        async with aclosing(store.backups.iterate_rounds()) as numbers:
+            async for number in numbers:
+                if number in retries.failures:
+                    continue
+                if number in advised_rounds:
+                    last_numbers.append(number)
+                else:
+                    yield number
+        last_numbers += sorted(filter(retries.is_due, retries.failures), key=retries.get_attempt_ms)
+        for number in last_numbers:
+            yield number
+
+    async def _may_evict(self, number: int) -> bool:
+        store = self._store
+        if number in store.incomplete_rounds:
+            return False
+        if not await _has_intact_blocks(store, await store.history.read_index(number)):
+            store.record_damage(number)
+            return False
+        return number not in store.incomplete_rounds  # Another read may have found a loss.
 
 
-async def _may_evict(store: StripeStore, round_number: int) -> bool:
-    """Require intact blocks in the archive, and no proved fake. A loss or an outage raises."""
-    advised_rounds: set[int] = {item.slot.round_number for item in store.ledger.state.advisories}
-    archive = store.archive
-    if not archive or round_number in store.incomplete_rounds or round_number in advised_rounds:
-        return False
-    index = await store.history.read_index(round_number)
-    for block_index, digest in enumerate(index.block_digests):
-        name = format_block_name(index.location, block_index)
-        try:
-            await archive.read_verified(index, name, digest, ARCHIVE_BLOCK_BYTES)
-        except (DamagedRecordError, NotFoundError):
-            store.record_damage(round_number)
-            raise
-    return True
+async def _has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
+    """Download the round's archived blocks. An outage raises `UnavailableError`."""
+    if store.archive:
+        with suppress(DamagedRecordError, NotFoundError):
+            for block_index, digest in enumerate(index.block_digests):
+                name = format_block_name(index.location, block_index)
+                await store.archive.read_verified(index, name, digest, ARCHIVE_BLOCK_BYTES)
+            return True
+    return False
 
 
 def _needs_backup(store: StripeStore, commit: StripeCommit) -> bool:

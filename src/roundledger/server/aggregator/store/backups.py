@@ -6,7 +6,7 @@ Its first record names the commit, and the others have a fixed size.
 
 import asyncio
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.protocol.api.stripes import ByteRange
@@ -27,7 +27,7 @@ from roundledger.server.aggregator.stripe import (
     split_buffer,
 )
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
-from roundledger.storage.disk import DamagedRecordError, Disk
+from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX
@@ -50,8 +50,8 @@ class BackupStore:
         self._ledger = ledger
         self._disk = disk
         self._history = history
-        # No earlier directory has a backup.
-        self._first_directory_index = 0
+        # The directories that are known to have no backup.
+        self._empty_directory_indexes: set[int] = set()
         self.evicted_count = 0
 
     def uses_sum(self, commit: StripeCommit) -> bool:
@@ -102,24 +102,36 @@ class BackupStore:
         except RECOVERABLE_ERRORS:
             await asyncio.to_thread(disk.delete_file, temporary_name)
             raise
-        directory_index = commit.round_number // ROUNDS_PER_DIRECTORY
-        self._first_directory_index = min(self._first_directory_index, directory_index)
+        self._empty_directory_indexes.discard(commit.round_number // ROUNDS_PER_DIRECTORY)
 
-    async def evict_oldest(
-        self, byte_count: int, may_evict: Callable[[int], Awaitable[bool]]
-    ) -> None:
-        """Delete the oldest backups until `byte_count` bytes are freed, or none is left."""
-        last_index = self._ledger.state.final_round // ROUNDS_PER_DIRECTORY
-        for directory_index in range(self._first_directory_index, last_index + 1):
-            self._first_directory_index = directory_index
+    async def iterate_rounds(self) -> AsyncGenerator[int, None]:
+        """Yield the rounds with a whole or a partial backup, oldest first."""
+        for directory_index in range(self._ledger.state.final_round // ROUNDS_PER_DIRECTORY + 1):
+            if directory_index not in self._empty_directory_indexes:
+                for round_number in await self._list_rounds(directory_index):
+                    yield round_number
+
+    async def evict_backup(self, round_number: int) -> int:
+        """Return how many bytes were freed."""
+        name, freed_bytes = self._history.format_name(round_number, BACKUP_SUFFIX), 0
+        for suffix in TEMPORARY_SUFFIX, "":
+            with suppress(MissingFileError):
+                freed_bytes += await asyncio.to_thread(self._disk.get_size, name + suffix)
+                await asyncio.to_thread(self._disk.delete_file, name + suffix)
+                self.evicted_count += 1
+        return freed_bytes
+
+    async def _list_rounds(self, directory_index: int) -> list[int]:
+        # Added first, so that a write during the listing removes it again.
+        self._empty_directory_indexes.add(directory_index)
+        numbers: set[int] = set()
+        with suppress(StorageError):
             names = await self._history.list_names(directory_index * ROUNDS_PER_DIRECTORY)
-            for name in sorted(names):
-                if (match := _BACKUP_NAME.fullmatch(name)) and await may_evict(int(match[1])):
-                    byte_count -= await asyncio.to_thread(self._disk.get_size, name)
-                    await asyncio.to_thread(self._disk.delete_file, name)
-                    self.evicted_count += 1
-                    if byte_count <= 0:
-                        return
+            numbers = {int(match[1]) for match in map(_BACKUP_NAME.fullmatch, names) if match}
+            if not numbers:
+                return []
+        self._empty_directory_indexes.discard(directory_index)
+        return sorted(numbers)
 
     def _format_name(self, commit: StripeCommit) -> str:
         return self._history.format_name(commit.round_number, BACKUP_SUFFIX)
