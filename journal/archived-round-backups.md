@@ -13,7 +13,7 @@ as complete. A scrubber rebuilds missing ones from a peer or the archive, which 
 
 | Question | Options | Choice |
 |---|---|---|
-| The disk fills | Stop the run, or delete the oldest backups | Delete. A disk that was sized for release 0.2.0 would stop its run for good after the upgrade. Rounds that are damaged or have an advisory are exempt |
+| The disk fills | Stop the run, or delete the oldest backups | Delete. A disk that was sized for release 0.2.0 would stop its run for good after the upgrade. Damaged rounds are exempt, and so were [those with an advisory](blocked-evictions.md) |
 | Updates from a backup | Before or after re-execution | After. Only a sum verifies a backup, whereas re-execution checks each header and convicts the executor |
 | Only the sum is left | Prune the round, or serve the sum beside the damaged round | Serve it. `export` now accepts sums for a round that was not fully audited; replay re-executes every slot of such a round anyway |
 

@@ -96,10 +96,12 @@ async def upload_second_header_after_an_upgrade(exclusions_digest):
     cluster = await Cluster(policy=SELECTIVE).start()
     cluster.replica.apply_order(ExcludeData((ChunkRange(0, 1),), 2))
     cluster.replica.open_round()
-    cluster.replica.apply(Accept((cluster.build_uploads(CHEATER)[0].header,)))
-    cluster.replica.apply(ActivateRevision(1))
-    upload = cluster.build_uploads(CHEATER, "b")[0]
     key = cluster.keyed_run.get_participant_key(CHEATER)
+    first = key.sign(cluster.state.run_id, cluster.build_uploads(CHEATER)[0].header.body)
+    cluster.replica.apply(Accept((first,)))
+    cluster.replica.apply(ActivateRevision(1))
+    await asyncio.sleep(1)  # An upgraded aggregator starts with the exclusion.
+    upload = cluster.build_uploads(CHEATER, "b")[0]
     header = key.sign(cluster.state.run_id, upload.header.body, exclusions_digest)
     with suppress(RequestError):
         await cluster.send_upload(0, replace(upload, header=header))

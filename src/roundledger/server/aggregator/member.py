@@ -189,7 +189,7 @@ class GroupMember:
         """
         store, state = self.store, self.store.ledger.state
         unlisted_count = max(0, state.final_round - self._keeper.listed_round)
-        numbers = store.incomplete_rounds | store.rounds_with_lost_parts
+        numbers = (store.incomplete_rounds - store.sum_only_rounds) | store.rounds_with_lost_parts
         numbers.update(
             (item.round_number for item in self._removed_data.list_unkept_readers()),
             (

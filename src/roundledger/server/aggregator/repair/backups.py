@@ -19,7 +19,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP, BackupRead
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.scrubber import (
-    iterate_complete_rounds,
+    iterate_scrubbed_rounds,
     wait_for_rate_limit,
 )
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -54,18 +54,40 @@ async def store_backup(store: StripeStore, index: FinalIndex) -> None:
             await _copy_content(store, index)
 
 
-async def restore_backup(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> None:
-    """Copy a missing backup from a peer. Raise `UnavailableError` unless a majority answers."""
-    if _may_restore(store, commit) and not await store.backups.has_backup(commit):
+async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
+    """Copy a missing backup from a peer. Raise `UnavailableError` unless a majority answers.
+
+    A short disk omits only a backup that it could evict, and raises if another does not fit.
+    """
+    commit = index.commit
+    if not _needs_backup(store, commit) or await store.backups.has_backup(commit):
+        return
+    if _may_restore(store, commit):
         with suppress(StorageError):
-            await peers.search_majority(partial(_copy_from_peer, store, peers, commit))
+            await _copy_from_group(store, peers, commit)
+            return
+    is_offered = await peers.search_majority(partial(_has_peer_backup, store, peers, commit))
+    if is_offered and not await _has_intact_blocks(store, index):
+        await _copy_from_group(store, peers, commit)
+
+
+async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> bool:
+    """Return whether this disk has, or could copy, an intact backup of an irreparable round."""
+    if commit.round_number in store.sum_only_rounds:  # The scrubber verifies it from then on.
+        is_held = await store.backups.has_backup(commit)
+    else:
+        is_held = await store.backups.find_sum(commit) is not None
+    if is_held:
+        return True
+    store.sum_only_rounds.discard(commit.round_number)
+    return _needs_backup(store, commit) and await _copy_from_group(store, peers, commit)
 
 
 async def scrub_backups(store: StripeStore, peers: PeerGroup, random: Random) -> NoReturn:
     """Replace each missing or damaged backup, from a peer or else from the archive."""
     while True:
         await asyncio.sleep(store.stripe.settings.scrub_interval_ms / 1000)
-        for round_number in iterate_complete_rounds(store, random):
+        for round_number in iterate_scrubbed_rounds(store, random):
             byte_count = 0
             with suppress(*RECOVERABLE_ERRORS):
                 byte_count = await _scrub_backup(store, peers, round_number)
@@ -177,11 +199,14 @@ async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int)
     has_backup = await store.backups.has_backup(commit)
     if has_backup and await store.backups.find_sum(commit):
         return byte_count
+    store.sum_only_rounds.discard(round_number)
+    if round_number in store.irreparable_rounds:  # Its repair calls `ensure_backup`.
+        return byte_count
     if not (has_backup or _may_restore(store, commit)):
         return 0
     async with store.history.lock_round(round_number):
         with suppress(UnavailableError):
-            if await peers.search_majority(partial(_copy_from_peer, store, peers, commit)):
+            if await _copy_from_group(store, peers, commit):
                 return byte_count
         if index == await store.history.read_index(round_number):
             await _copy_content(store, index)
@@ -203,20 +228,34 @@ async def _copy_content(store: StripeStore, index: FinalIndex) -> None:
     await _write_backup(store, commit, read_range)
 
 
-async def _copy_from_peer(
+async def _copy_from_group(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> bool:
+    async def copy_from_peer(name: str) -> bool:
+        # A peer without the backup must cost no allocation.
+        if await _has_peer_backup(store, peers, commit, name):
+            read_range = partial(_fetch_range, store, peers, commit, name)
+            with suppress(NotFoundError, VerificationError):
+                await _write_backup(store, commit, read_range)
+                return True
+        return False
+
+    return bool(await peers.search_majority(copy_from_peer))
+
+
+async def _has_peer_backup(
     store: StripeStore, peers: PeerGroup, commit: StripeCommit, name: str
 ) -> bool:
-    fields = store.stripe.index, RoundNumber(commit.round_number), commit.result.aggregate
-
-    async def read_range(start: int, stop: int) -> ByteRange:
-        request = BackupRead(*fields, offset=start, max_bytes=stop - start)
-        return await peers.call(name, FETCH_BACKUP, request)
-
-    with suppress(NotFoundError, VerificationError):
-        await read_range(0, 1)  # A peer without the backup must cost no allocation.
-        await _write_backup(store, commit, read_range)
+    with suppress(NotFoundError):
+        await _fetch_range(store, peers, commit, name, 0, 1)
         return True
     return False
+
+
+async def _fetch_range(
+    store: StripeStore, peers: PeerGroup, commit: StripeCommit, name: str, start: int, stop: int
+) -> ByteRange:
+    fields = store.stripe.index, RoundNumber(commit.round_number), commit.result.aggregate
+    request = BackupRead(*fields, offset=start, max_bytes=stop - start)
+    return await peers.call(name, FETCH_BACKUP, request)
 
 
 async def _write_backup(store: StripeStore, commit: StripeCommit, read_range: RangeReader) -> None:

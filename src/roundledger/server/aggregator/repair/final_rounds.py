@@ -36,6 +36,7 @@ from roundledger.server.aggregator.store.final_index import (
     UPDATE_LOCATIONS,
     FinalIndex,
     Location,
+    RoundResult,
 )
 from roundledger.server.aggregator.store.history_store import (
     PARITY_SUFFIX,
@@ -47,7 +48,7 @@ from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
-from roundledger.storage.disk import MissingFileError
+from roundledger.storage.disk import DamagedRecordError, MissingFileError
 
 # A round's segment is rewritten when it exceeds its accepted payloads by more than this.
 MAX_OVERHEAD_PERCENT = 10
@@ -157,6 +158,8 @@ class HistoryKeeper:
                 await self._complete_round(round_number, temporary_name)
         except RECOVERABLE_ERRORS as error:
             store.ledger.forget_round(round_number)
+            if not isinstance(error, LostUpdatesError):
+                store.sum_only_rounds.discard(round_number)
             # Such a round only awaits the return of an old disk.
             is_irreparable = round_number in store.irreparable_rounds
             min_delay_ms = store.stripe.settings.scrub_interval_ms if is_irreparable else 0
@@ -167,6 +170,7 @@ class HistoryKeeper:
             self.failures.pop(round_number, None)
             store.incomplete_rounds.discard(round_number)
             store.irreparable_rounds.discard(round_number)
+            store.sum_only_rounds.discard(round_number)
         store.changes.notify()
 
     async def _complete_round(self, round_number: int, temporary_name: str) -> None:
@@ -176,6 +180,8 @@ class HistoryKeeper:
         if stored := await history.find_index(round_number):
             self._guard.require_agreement(stored.commit, commit, "this disk")
         result = await collect_result(store, self._peers, commit)
+        if stored and stored.commit == commit and round_number in store.irreparable_rounds:
+            await self._repair_result(stored, result)
         if reusable := await self._find_reusable_extents(round_number):
             index = FinalIndex(commit, Location.UPLOADS, tuple(extent for _, extent in reusable))
             await history.write_result(index, result)
@@ -191,7 +197,7 @@ class HistoryKeeper:
             if store.archive and index.location not in UPDATE_LOCATIONS:
                 await restore_parity(store, self._peers, round_number)
             if store.archive and index.location in ARCHIVED_LOCATIONS:
-                await restore_backup(store, self._peers, commit)
+                await restore_backup(store, self._peers, index)
             await history.write_result(index, result)
             await store.rounds.retire(round_number)
         await history.delete_other_copies(index)
@@ -201,6 +207,14 @@ class HistoryKeeper:
         final_round = store.ledger.require_final_round()
         if retention_rounds and round_number <= final_round - retention_rounds:
             store.pruning_candidates.add(round_number)
+
+    async def _repair_result(self, index: FinalIndex, result: RoundResult) -> None:
+        """Lost updates must not keep a round's deltas and struck updates damaged."""
+        history = self._store.history
+        with suppress(DamagedRecordError):
+            if await history.read_result(index.commit.round_number) == result:
+                return
+        await history.write_result(index, result)
 
     async def _find_reusable_extents(self, round_number: int) -> list[tuple[Digest, Extent]]:
         """Return the updates' extents, if the upload segment is complete and needs no rewrite."""
@@ -275,7 +289,9 @@ class HistoryKeeper:
             index = await store.archive.find_index(number)
             if index and index.commit == commit and index.location in ARCHIVED_LOCATIONS:
                 return index
-        return None
+        # No member will archive such a round again, so no better index can appear.
+        is_lost = number in store.irreparable_rounds and store.backups.uses_sum(commit)
+        return archived[0] if archived and is_lost else None
 
     async def _fetch_peer_indexes(self, commit: StripeCommit) -> list[FinalIndex]:
         peers, request = (

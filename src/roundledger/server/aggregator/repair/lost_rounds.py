@@ -1,11 +1,14 @@
 """Recomputes the parts of final rounds that neither the group nor the archive has."""
 
+from contextlib import suppress
+
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.backups import ensure_backup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, collect_sum
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.pruned_sums import find_sum
@@ -83,13 +86,18 @@ class LostRoundRepairer:
             return True
         return store.space.free_bytes >= store.space.count_required_bytes(2 * (len(started) + 1))
 
-    async def _delete_reexecuted(self, number: int) -> None:
+    async def _settle_irreparable_round(self, commit: StripeCommit) -> None:
         """Without its fakes the round stays incomplete, so nothing else would free its segment."""
-        history = self._store.history
-        async with history.lock_round(number):
-            index = await history.find_index(number)
-            if index and index.location in ARCHIVED_LOCATIONS:
-                await self._store.rounds.retire(number)
+        store, number = self._store, commit.round_number
+        async with store.history.lock_round(number):
+            index = await store.history.find_index(number)
+            if is_archived := index is not None and index.location in ARCHIVED_LOCATIONS:
+                await store.rounds.retire(number)
+            # A peer restores a backup of updates itself, and then serves them.
+            if store.archive and store.backups.uses_sum(commit):
+                with suppress(*RECOVERABLE_ERRORS):  # The keeper's next failure repeats this.
+                    if await ensure_backup(store, self._peers, commit) and is_archived:
+                        store.sum_only_rounds |= store.irreparable_rounds & {number}
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:
         store, error = self._store, failure.error
@@ -132,7 +140,7 @@ class LostRoundRepairer:
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
             return  # With the restored updates, the keeper may derive the fake from the parity.
         if number in store.irreparable_rounds:  # The keeper has tried the backup too.
-            await self._delete_reexecuted(number)
+            await self._settle_irreparable_round(commit)
         store.irreparable_rounds.add(number)
         slot = missing[0].body.slot
         reason = "is false" if slot in fake_slots else "read removed data"

@@ -30,6 +30,12 @@ def iterate_complete_rounds(store: StripeStore, random: Random) -> Iterator[int]
             yield number
 
 
+def iterate_scrubbed_rounds(store: StripeStore, random: Random) -> Iterator[int]:
+    """Yield the final rounds whose files stay on this disk."""
+    yield from sorted(store.sum_only_rounds)
+    yield from iterate_complete_rounds(store, random)
+
+
 async def wait_for_rate_limit(stripe: Stripe, byte_count: int) -> None:
     rate = stripe.settings.scrub_bytes_per_second / stripe.held_stripe_count
     await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
@@ -74,7 +80,7 @@ class Scrubber:
             for round_number in self._store.rounds.list_rounds():
                 await self._scrub_open_round(round_number)
             await self._scrub_snapshots()
-            for round_number in iterate_complete_rounds(self._store, self._random):
+            for round_number in iterate_scrubbed_rounds(self._store, self._random):
                 with suppress(*RECOVERABLE_ERRORS):
                     await self._scrub_final_round(round_number)
 

@@ -84,6 +84,8 @@ class StripeStore:
         self.irreproducible_digests: set[Digest] = set()
         # Final rounds that have lost a fake, which only an old copy of a disk can restore.
         self.irreparable_rounds: set[int] = set()
+        # Those of them whose result file and backup of the sum are on this disk.
+        self.sum_only_rounds: set[int] = set()
         # The round whose updates are not served while the pruner decides about them, or 0.
         self.pruning_round = 0
         self.damage_count = 0
