@@ -92,7 +92,8 @@ def add_referee(
     unconfirmed = None if output else find_unconfirmed_referee(owner, machine, port)
     fetch_applied = partial(fetch_orders, run=owner.run)
     applied = [] if output or unconfirmed else query_cluster(owner.directory, fetch_applied)
-    action = unconfirmed or create_referee(owner, machine, port, applied)
+    with owner.lock_files():
+        action = unconfirmed or create_referee(owner, machine, port, applied)
     sign_or_issue(owner, action, output, as_json)
     if not as_json:
         path = f"nodes/referee-{action.referee_index}"
@@ -134,7 +135,8 @@ def replace_node_keys(
     if output is None and node in owner.run.manifest.list_replica_names():
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     prepare_signing(owner, output)
-    actions = rotate_node_keys(owner, node)
+    with owner.lock_files():
+        actions = rotate_node_keys(owner, node)
     print_notes(*(f"Not replaced: {item}" for item in list_kept_secrets(node)))
     if actions and output:
         save_orders(owner, actions, output, f"{_KEY_STEPS} {_SUBMIT_STEP}", as_json)
@@ -168,7 +170,8 @@ def reissue_certificate(
     from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
-    reissue_server_identity(owner, node)
+    with owner.lock_files():
+        reissue_server_identity(owner, node)
     message = f"Copy nodes/{node}/keys/server.pem to its server, and restart {node}."
     if share_referee_addresses(owner.directory, node):
         message = f"Every node.toml now names {node}. {_COPY_STEP}, and restart one by one."

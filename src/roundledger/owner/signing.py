@@ -4,7 +4,7 @@ import secrets
 import time
 import unicodedata
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 import msgspec
@@ -184,7 +184,7 @@ class Owner:
                 ) from error
         sequence_number = self._advance_counters(signs_order=True).order_count
         if isinstance(action, _SecretAction) and (original_number or self.may_be_restored()):
-            with lock_directory(self.directory.owner_path, is_blocking=True):
+            with self.lock_files():
                 numbers = self.read_original_numbers()
                 self._write_original_numbers(
                     numbers | {action: numbers.get(action) or original_number or 0}
@@ -222,6 +222,10 @@ class Owner:
         """Catch up with the ledger, after the counters were restored from a backup."""
         self._advance_counters(used=_Counters(invite_count, order_count))
 
+    def lock_files(self) -> AbstractContextManager[object]:
+        """Exclude other commands that change the run directory. Signing takes this lock too."""
+        return lock_directory(self.directory.owner_path, is_blocking=True)
+
     def check_counters(self) -> None:
         """Raise unless the counters can be read and written."""
         self._advance_counters()
@@ -240,19 +244,13 @@ class Owner:
     def save_invite_count(self) -> None:
         """Copy the count to the user's state directory, which a restore of the run leaves alone."""
         if path := self._external_count_path:
-            with (
-                suppress(RoundledgerError, OSError),
-                lock_directory(self.directory.owner_path, is_blocking=True),
-            ):
+            with suppress(RoundledgerError, OSError), self.lock_files():
                 write_record_file(path, "invite-count", _InviteCount(self.count_invites()))
 
     def save_order_number(self) -> None:
         """Do the same for the last order number, which can be ahead of the clock."""
         if path := self._external_number_path:
-            with (
-                suppress(RoundledgerError, OSError),
-                lock_directory(self.directory.owner_path, is_blocking=True),
-            ):
+            with suppress(RoundledgerError, OSError), self.lock_files():
                 write_record_file(path, "order-number", self._read_counters().order_count)
 
     def create_authority(self, generation: int) -> RunAuthority:
@@ -313,7 +311,7 @@ class Owner:
     ) -> _Counters:
         """Return the new counters once they are durable. `used` has the numbers of the ledger."""
         directory = self.directory
-        with lock_directory(directory.owner_path, is_blocking=True):
+        with self.lock_files():
             stored, may_be_restored = self._read_counters(), self.may_be_restored()
             next_index = max(stored.invite_count, used.invite_count if used else 0)
             is_copied = may_be_restored and not self._is_invite_count_original()
