@@ -9,6 +9,6 @@
 
 Keeping the whole rounds on the disks was rejected: a removal of 1% of the data touches every round, and would bring the whole archive back.
 
-**Cost.** `data remove` makes each member download the affected rounds once. Each disk keeps the affected updates, once it has the space for a new round beside them.
+**Cost.** `data remove` makes each member download the affected rounds once. Each disk keeps the affected updates, [while it has spare space](removal-on-a-short-disk.md).
 
 **Tests.** `tests/owner/test_removal_reads.py`, and `test_lost_updates_that_read_removed_data_are_restored` in `tests/aggregator/test_parities.py`.

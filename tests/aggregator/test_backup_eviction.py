@@ -7,24 +7,29 @@ import pytest
 
 from roundledger.protocol.history import Advisory
 from roundledger.server.aggregator.repair import final_rounds
-from roundledger.server.aggregator.store import backups, history_store
+from roundledger.server.aggregator.store import evictable_files, history_store
 from roundledger.server.aggregator.store.archive import ThrottledError
 from roundledger.storage.disk import StorageError
 from tests.aggregator.cluster import run_simulated
 from tests.aggregator.test_backups import LARGE_HOST_COUNT, archive_fakes
-from tests.aggregator.test_parities import delete_objects
+from tests.aggregator.test_parities import delete_objects, remove_data
 from tests.simulation.loop import wait_until
 
 
 @pytest.fixture(autouse=True)
 def reduce_directory_size(monkeypatch):
-    for module in backups, final_rounds, history_store:
+    for module in evictable_files, final_rounds, history_store:
         monkeypatch.setattr(module, "ROUNDS_PER_DIRECTORY", 2)
 
 
-async def archive_rounds(round_count):
+async def archive_rounds(round_count, **settings):
     return await archive_fakes(
-        LARGE_HOST_COUNT, (), round_count, stripe_groups=((0,),), scrub_interval_ms=10**7
+        LARGE_HOST_COUNT,
+        (),
+        round_count,
+        stripe_groups=((0,),),
+        scrub_interval_ms=10**7,
+        **settings,
     )
 
 
@@ -142,3 +147,46 @@ async def test_a_backup_stays_if_a_loss_is_found_while_its_blocks_are_verified()
     fill_disk(cluster)
     await asyncio.sleep(30)
     assert list_backup_rounds(cluster) == [1]
+
+
+async def keep_removed_data(**settings):
+    """Return a cluster whose disk has a copy of every update of round 1."""
+    cluster = await archive_rounds(2, **settings)
+    await remove_data(cluster, tuple(range(LARGE_HOST_COUNT)))
+    assert len(cluster.list_files(0, ".update")) == LARGE_HOST_COUNT
+    return cluster
+
+
+@pytest.mark.parametrize("keep_backups", [False, True])
+@run_simulated
+async def test_copies_of_updates_that_read_removed_data_are_evicted_first(keep_backups):
+    cluster = await keep_removed_data(keep_backups=keep_backups)
+    expected = list_backup_rounds(cluster)
+    require_one_eviction(cluster)
+    for _ in range(2):
+        await asyncio.sleep(30)
+        assert not cluster.list_files(0, ".update")
+        assert list_backup_rounds(cluster) == expected
+        assert not cluster.get_metric(0, "incomplete_final_rounds")
+        cluster.restart_nodes()
+
+
+@run_simulated
+async def test_copies_without_a_backup_stay_while_the_archive_is_down():
+    cluster = await keep_removed_data(keep_backups=False)
+    with cluster.archive.fail_requests(Random(1)):
+        fill_disk(cluster)
+        await asyncio.sleep(30)
+    assert len(cluster.list_files(0, ".update")) == LARGE_HOST_COUNT
+
+
+@run_simulated
+async def test_a_removal_leaves_the_space_for_new_rounds():
+    cluster = await archive_rounds(2, min_free_bytes=10**6)
+    disk, space = cluster.disks[0], cluster.nodes[0].members[0].store.space
+    disk.get_free_bytes = lambda: space.count_required_bytes(margin_rounds=2)
+    await space.measure_disk()
+    await remove_data(cluster, (0, 1))
+    assert not cluster.list_files(0, ".update")
+    del disk.get_free_bytes
+    await wait_until(lambda: len(cluster.list_files(0, ".update")) == 2)

@@ -29,7 +29,12 @@ async def test_a_short_shared_disk_only_delays_rounds_even_through_a_rollback(ca
     while cluster.state.head_round < 8:
         await asyncio.sleep(0.5)
         if not has_disk_space():
-            assert "disk_space" in cluster.list_problems(0)
+            # One member may have measured freed space just before the others.
+            silent = [i for i in cluster.indexes if "disk_space" not in cluster.list_problems(i)]
+            assert len(silent) <= 1
+            for index in silent:
+                required_bytes = cluster.get_metric(index, "disk_required_bytes")
+                assert cluster.disks[index].get_free_bytes() > required_bytes
             if (delay_count := delay_count + 1) == 1:
                 cluster.replica.convict_participant(0)
             # As at the leader, only the oldest round may reopen without space.

@@ -216,7 +216,7 @@ class SegmentFile:
         first_offset = ranges[0].start
         try:
             data = self._file.read(first_offset, max(item.stop for item in ranges) - first_offset)
-        except StorageError:
+        except DamagedRecordError:
             # An unreadable block must not mark the run's other records as damaged.
             return [self._read_run([item])[0] for item in ranges] if len(ranges) > 1 else [None]
         payloads: list[memoryview | None] = [None] * len(ranges)

@@ -104,7 +104,7 @@ class GroupMember:
 
         self.guard = guard = LedgerGuard(store, context.problems)
         self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)
-        self._removed_data = RemovedDataKeeper(store, peers)
+        self._removed_data = RemovedDataKeeper(store, peers, self._keeper)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
         self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)

@@ -5,6 +5,7 @@ import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from roundledger.concurrency import run_concurrently
@@ -26,6 +27,7 @@ from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetS
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
 from roundledger.server.aggregator.store.data_format import check_format, has_current_format
+from roundledger.server.aggregator.store.probed_disk import create_probed_disk
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import (
@@ -58,6 +60,7 @@ class Aggregator:
         # Refuse a later release's directory before any task of the process can write to it.
         with suppress(StorageError):
             has_current_format(context.disk)
+        context = replace(context, disk=create_probed_disk(context.disk))
         manifest = context.run.manifest
         self._context = context
         self._settings = settings

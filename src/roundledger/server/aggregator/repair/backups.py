@@ -115,6 +115,9 @@ class BackupEvictor:
                     await self._free_bytes(required_bytes - free_bytes)
 
     async def _free_bytes(self, byte_count: int) -> None:
+        backups = self._store.backups
+        if self._store.stripe.settings.keep_backups:
+            byte_count -= await self._evict_kept_updates(byte_count)
         async with aclosing(self._iterate_candidates()) as numbers:
             while byte_count > 0 and (number := await anext(numbers, None)) is not None:
                 try:
@@ -122,13 +125,26 @@ class BackupEvictor:
                         self._retries.failures.pop(number, None)
                         if self._reset_failures():
                             return
-                        byte_count -= await self._store.backups.evict_backup(number)
+                        byte_count -= await backups.all_files.delete_files(number)
+                        backups.evicted_count += 1
                         if self._next_reset_ms is None:
                             self._next_reset_ms = get_monotonic_ms() + FAILURE_RESET_INTERVAL_MS
                 except BackoffError:
                     raise
                 except RECOVERABLE_ERRORS as error:
                     self._retries.record_failure(number, error, EVICTION_RETRY_DELAY_MS)
+
+    async def _evict_kept_updates(self, byte_count: int) -> int:
+        """Delete the copies that a backup makes unnecessary for replay, and return their size."""
+        store, files, freed_bytes = self._store, self._store.backups.kept_update_files, 0
+        async with aclosing(files.iterate_rounds(store.ledger.state.final_round)) as numbers:
+            while freed_bytes < byte_count and (number := await anext(numbers, None)) is not None:
+                with suppress(*RECOVERABLE_ERRORS):
+                    commit = (await store.history.read_index(number)).commit
+                    has_backup = await store.backups.has_backup(commit)
+                    if has_backup and number not in store.incomplete_rounds:
+                        freed_bytes += await files.delete_files(number)
+        return freed_bytes
 
     def _reset_failures(self) -> bool:
         """The archive works, so rounds that failed in an outage return to their order."""
@@ -143,7 +159,8 @@ class BackupEvictor:
         """Yield the oldest rounds, then those with an advisory, then the failed ones in turn."""
         store, retries, last_numbers = self._store, self._retries, []
         advised_rounds = {int(item.slot.round_number) for item in store.ledger.state.advisories}
-        async with aclosing(store.backups.iterate_rounds()) as numbers:
+        last_round = store.ledger.state.final_round
+        async with aclosing(store.backups.all_files.iterate_rounds(last_round)) as numbers:
             async for number in numbers:
                 if number in retries.failures:
                     continue
@@ -181,12 +198,16 @@ def _needs_backup(store: StripeStore, commit: StripeCommit) -> bool:
     return store.stripe.settings.keep_backups and has_updates
 
 
-def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
+def count_spare_bytes(store: StripeStore) -> int:
     """Leave space for the history bound, or each backlog would evict what was just restored."""
     state, space = store.ledger.state, store.space
     margin_rounds = max(EVICTION_MARGIN_ROUNDS + 1, state.policy.history_bound - len(state.rounds))
-    spare_bytes = space.free_bytes - space.count_required_bytes(margin_rounds)
-    return _needs_backup(store, commit) and spare_bytes >= store.backups.estimate_bytes(commit)
+    return space.free_bytes - space.count_required_bytes(margin_rounds)
+
+
+def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
+    has_room = count_spare_bytes(store) >= store.backups.estimate_bytes(commit)
+    return _needs_backup(store, commit) and has_room
 
 
 async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int) -> int:

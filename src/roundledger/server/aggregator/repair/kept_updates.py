@@ -1,39 +1,59 @@
-"""Keeps the updates that read removed data on the disk, because nothing can execute them again."""
+"""Keeps the updates that read removed data on the disk, because nothing can execute them again.
+
+They take only spare space, and a short disk evicts them before any backup.
+"""
+
+import asyncio
 
 from roundledger.protocol.takedowns import RoundReaders
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.backups import count_spare_bytes
+from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.parities import fetch_copy
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RetrySchedule
 
+POLL_INTERVAL_MS = 1_000
+
 
 class RemovedDataKeeper:
     """Only a member with an archive needs it. Each process checks each copy once."""
 
-    def __init__(self, store: StripeStore, peers: PeerGroup) -> None:
+    def __init__(self, store: StripeStore, peers: PeerGroup, keeper: HistoryKeeper) -> None:
         self._store = store
         self._peers = peers
+        self._keeper = keeper
         self._kept: set[RoundReaders] = set()
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
 
     def list_unkept_readers(self) -> list[RoundReaders]:
+        """Return the readers that have yet to be copied, unless the disk has no spare space."""
         removal = self._store.ledger.state.removal
         if not (self._store.archive and removal) or removal is self._completed_removal:
             return []
-        return [item for item in removal.readers if item not in self._kept]
+        readers = removal.readers if self._has_room() else ()
+        return [item for item in readers if item not in self._kept]
 
     async def reconcile(self) -> None:
-        store, removal = self._store, self._store.ledger.state.removal
-        if removal is None or removal is self._completed_removal:
-            return
-        if store.space.has_room(store.stripe.payload_bytes, SpaceUse.OPTIONAL):
-            await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
-            self._completed_removal = removal
+        store = self._store
+        while (removal := store.ledger.state.removal) and removal is not self._completed_removal:
+            # A new member needs its space for the backups first.
+            if store.incomplete_rounds <= self._keeper.failures.keys() and self._has_room():
+                await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
+            if self._kept.issuperset(removal.readers):
+                self._completed_removal = removal
+            else:  # Free space can appear without any change of the store.
+                await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+
+    def _has_room(self) -> bool:
+        return count_spare_bytes(self._store) >= self._store.stripe.payload_bytes
 
     async def _keep_updates(self, readers: RoundReaders) -> None:
+        if not self._has_room():
+            return
         store, history, number = self._store, self._store.history, readers.round_number
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
@@ -43,9 +63,11 @@ class RemovedDataKeeper:
                 continue
             if (index := await history.find_index(number)) and index.location in PRUNED_LOCATIONS:
                 break
+            if not self._has_room():
+                return
             store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
             start = update_index * size
             copied = await fetch_copy(store, self._peers, number, update_index)
             payload = copied or await store.read_updates(commit, start, start + size)
-            await history.write_kept_update(number, update_index, payload)
+            await store.backups.write_kept_update(number, update_index, payload)
         self._kept.add(readers)

@@ -5,17 +5,17 @@ Its first record names the commit, and the others have a fixed size.
 """
 
 import asyncio
-import re
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.digests import DIGEST_BYTES
-from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.store.evictable_files import EvictableFiles
 from roundledger.server.aggregator.store.history_store import (
-    ROUNDS_PER_DIRECTORY,
+    KEPT_UPDATE_SUFFIX,
     HistoryStore,
     build_trailer,
 )
@@ -27,14 +27,14 @@ from roundledger.server.aggregator.stripe import (
     split_buffer,
 )
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
-from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX
 from roundledger.training.aggregation import StripeSum
 
 BACKUP_SUFFIX = "backup"
-_BACKUP_NAME = re.compile(rf".*/([0-9]{{10}})\.{BACKUP_SUFFIX}({re.escape(TEMPORARY_SUFFIX)})?")
+_KEPT_UPDATE_PATTERN = rf"[0-9]+\.{KEPT_UPDATE_SUFFIX}"
 # Part of the stored format. It divides `MAX_TRANSFER_BYTES`.
 BACKUP_RECORD_BYTES = 256 * 1024
 
@@ -50,8 +50,8 @@ class BackupStore:
         self._ledger = ledger
         self._disk = disk
         self._history = history
-        # The directories that are known to have no backup.
-        self._empty_directory_indexes: set[int] = set()
+        self.kept_update_files = EvictableFiles(disk, history, _KEPT_UPDATE_PATTERN)
+        self.all_files = EvictableFiles(disk, history, f"{BACKUP_SUFFIX}|{_KEPT_UPDATE_PATTERN}")
         self.evicted_count = 0
 
     def uses_sum(self, commit: StripeCommit) -> bool:
@@ -102,36 +102,14 @@ class BackupStore:
         except RECOVERABLE_ERRORS:
             await asyncio.to_thread(disk.delete_file, temporary_name)
             raise
-        self._empty_directory_indexes.discard(commit.round_number // ROUNDS_PER_DIRECTORY)
+        self.all_files.record_write(commit.round_number)
 
-    async def iterate_rounds(self) -> AsyncGenerator[int, None]:
-        """Yield the rounds with a whole or a partial backup, oldest first."""
-        for directory_index in range(self._ledger.state.final_round // ROUNDS_PER_DIRECTORY + 1):
-            if directory_index not in self._empty_directory_indexes:
-                for round_number in await self._list_rounds(directory_index):
-                    yield round_number
-
-    async def evict_backup(self, round_number: int) -> int:
-        """Return how many bytes were freed."""
-        name, freed_bytes = self._history.format_name(round_number, BACKUP_SUFFIX), 0
-        for suffix in TEMPORARY_SUFFIX, "":
-            with suppress(MissingFileError):
-                freed_bytes += await asyncio.to_thread(self._disk.get_size, name + suffix)
-                await asyncio.to_thread(self._disk.delete_file, name + suffix)
-                self.evicted_count += 1
-        return freed_bytes
-
-    async def _list_rounds(self, directory_index: int) -> list[int]:
-        # Added first, so that a write during the listing removes it again.
-        self._empty_directory_indexes.add(directory_index)
-        numbers: set[int] = set()
-        with suppress(StorageError):
-            names = await self._history.list_names(directory_index * ROUNDS_PER_DIRECTORY)
-            numbers = {int(match[1]) for match in map(_BACKUP_NAME.fullmatch, names) if match}
-            if not numbers:
-                return []
-        self._empty_directory_indexes.discard(directory_index)
-        return sorted(numbers)
+    async def write_kept_update(
+        self, round_number: int, update_index: int, payload: Buffer
+    ) -> None:
+        await self._history.write_kept_update(round_number, update_index, payload)
+        self.kept_update_files.record_write(round_number)
+        self.all_files.record_write(round_number)
 
     def _format_name(self, commit: StripeCommit) -> str:
         return self._history.format_name(commit.round_number, BACKUP_SUFFIX)

@@ -44,6 +44,7 @@ from roundledger.storage.snapshot import read_snapshot, replace_segment, write_s
 ROUNDS_PER_DIRECTORY = 1000  # Part of the stored format.
 RESULT_SUFFIX = "result"
 PARITY_SUFFIX = "parity"
+KEPT_UPDATE_SUFFIX = "update"
 MAX_CACHED_CHECKS = 256
 _RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 
@@ -268,7 +269,7 @@ class HistoryStore:
         return None
 
     def _format_kept_name(self, round_number: int, update_index: int) -> str:
-        return self.format_name(round_number, f"{update_index}.update")
+        return self.format_name(round_number, f"{update_index}.{KEPT_UPDATE_SUFFIX}")
 
     def _format_directory(self, round_number: int) -> str:
         return f"{self._directory}/{round_number // ROUNDS_PER_DIRECTORY:07}"

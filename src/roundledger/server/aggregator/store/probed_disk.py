@@ -1,0 +1,77 @@
+"""A disk that tells a bad sector from an outage of its volume. See journal/read-outages.md.
+
+Repair drops what it finds damaged, and members that share a volume would all drop the same records.
+"""
+
+import threading
+from contextlib import closing, suppress
+from typing import Any, cast
+
+from roundledger.server.aggregator.store.data_format import FORMAT_FILE_NAME
+from roundledger.storage.direct_io import MIN_TRANSFER_BYTES
+from roundledger.storage.disk import DamagedRecordError, Disk, File, StorageError
+
+PROBE_FILE_NAME = "read-probe"
+# Large enough to bypass the page cache.
+PROBE_BYTES = MIN_TRANSFER_BYTES
+# Errors at random pass this many confirmations with a probability of at most 4 ** -8.
+CONFIRMATION_COUNT = 8
+
+
+def create_probed_disk(disk: Disk) -> Disk:
+    """A read raises `DamagedRecordError` only if it keeps failing while other reads work."""
+    return cast(Disk, _ProbedDisk(disk))
+
+
+class _ProbedDisk:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._probe_lock = threading.Lock()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._disk, name)
+
+    def open_file(self, name: str, **options: bool) -> "_ProbedFile":
+        return _ProbedFile(self._disk.open_file(name, **options), self)
+
+    def repeat_read(self, file: File, offset: int, size: int) -> bytes | None:
+        """Return None for a bad sector, and raise `StorageError` if the probe fails too."""
+        disk = self._disk
+        with self._probe_lock:
+            has_room = disk.get_free_bytes() >= 2 * PROBE_BYTES
+            name = PROBE_FILE_NAME if has_room else FORMAT_FILE_NAME
+            try:
+                with closing(disk.open_file(name, create=has_room, is_cached=False)) as probe:
+                    if has_room:
+                        probe.append([b"\xff" * PROBE_BYTES])
+                        probe.sync()
+                    for _ in range(CONFIRMATION_COUNT):
+                        probe.read(0, PROBE_BYTES)
+                        probe.read(0, 1)  # Buffered reads can fail while direct ones work.
+                        with suppress(DamagedRecordError):
+                            return file.read(offset, size)
+            finally:
+                with suppress(StorageError):
+                    disk.delete_file(PROBE_FILE_NAME)
+        return None
+
+
+class _ProbedFile:
+    def __init__(self, file: File, disk: _ProbedDisk) -> None:
+        self._file = file
+        self._disk = disk
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._file, name)
+
+    def read(self, offset: int, size: int) -> bytes:
+        try:
+            return self._file.read(offset, size)
+        except DamagedRecordError as error:
+            try:
+                data = self._disk.repeat_read(self._file, offset, size)
+            except StorageError as probe_error:
+                raise StorageError(f"{error}, and the volume fails: {probe_error}") from error
+            if data is None:
+                raise
+            return data
