@@ -21,7 +21,7 @@ from tests.integration.test_plugins import (
     start_volunteer,
     wait_for_finality,
 )
-from tests.support.commands import wait_for_status
+from tests.support.commands import start_cluster, wait_for_status
 from tests.support.runs import TEST_TEXT
 
 install_plugin = test_plugins.install_plugin
@@ -55,6 +55,30 @@ def test_one_honest_volunteer_ends_a_run_of_final_fakes(tmp_path, install_plugin
     status = asyncio.run(run_scenario())
     assert status["conviction_count"] == HOST_COUNT
     assert "program_mismatch" not in get_problems(status)
+
+
+def test_referee_with_a_wrong_dependency_convicts_nobody_before_any_final_round(
+    tmp_path, install_plugin
+):
+    dependency_path = tmp_path / "site" / "toy_first_offsets.py"
+    dependency_path.write_text("compute_offset = lambda host_index: 100")
+    install_plugin("__import__('toy_first_offsets').compute_offset(host_index)")
+    owner = create_toy_run(path := tmp_path / "run", host_count=1)
+    owner.create_invitations(1)  # The self-test covers host 0.
+    (referee_site := tmp_path / "referee-site").mkdir()
+    source = "compute_offset = lambda host_index: 200 if host_index == 1 else 100"
+    (referee_site / dependency_path.name).write_text(source)
+    search_path = os.pathsep.join((str(referee_site), os.environ["PYTHONPATH"]))
+
+    with ExitStack() as stack:
+        with patch.dict("os.environ", PYTHONPATH=search_path):
+            stack.enter_context(start_cluster(path))
+        stack.enter_context(start_volunteer(path, owner, is_auditor=False))
+        status = wait_for_status(
+            path, lambda item: "program_mismatch" in get_problems(item) or item["conviction_count"]
+        )
+    assert status["conviction_count"] == 0
+    assert "toy_first_offsets" in get_problems(status)["program_mismatch"]
 
 
 def test_only_the_packages_of_init_confirm_a_result(tmp_path, install_plugin):

@@ -182,6 +182,28 @@ def test_case_that_waits_for_a_reference_is_not_executed_again():
     cluster.loop.run(run_scenario())
 
 
+@pytest.mark.usefixtures("plugin_referee")
+@pytest.mark.parametrize("evidence", ["packages", "host", "auditor"])
+def test_first_conviction_before_any_final_round_waits_for_evidence(evidence):
+    cluster = create_audited_cluster(1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        find_difference = AsyncMock(return_value="numpy differs")
+        cluster.nodes["referee-0"]._evaluator.find_package_difference = find_difference
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        await cluster.wait_for_state(lambda state: state.head_round > 1 or state.convictions)
+        assert not cluster.observer.state.convictions
+        if evidence == "packages":
+            find_difference.return_value = None
+        else:
+            is_host = evidence == "host"
+            cluster.start_participant(1, is_host=is_host, is_auditor=not is_host)
+        return await wait_for_offences(cluster, 1)
+
+    assert list(cluster.loop.run(run_scenario())) == [0]
+
+
 def verify_with_honest_slots(seed, is_honest, is_referee=False):
     """Check against 12 final rounds of hosts 0 to 3. Host 4 takes part in round 1."""
 

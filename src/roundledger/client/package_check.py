@@ -23,6 +23,8 @@ from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
 
+MISSING_RECORD = "the run has no record of the packages that `init` used"
+
 
 async def find_package_difference(
     run: Run,
@@ -38,7 +40,7 @@ async def find_package_difference(
     """
     expected = (await reader.session.call_replica(GET_RUN, Empty())).program_packages
     if not expected:
-        return "the run has no record of the packages that `init` used"
+        return MISSING_RECORD
     task, stripes = build_slot_task(run.run_id, program, own.slot, *inputs)
     timeout_ms = max(MIN_WORKER_TIMEOUT_MS, WORKER_TIMEOUT_ROUNDS * round_ms)
     try:

@@ -96,14 +96,14 @@ async def verify_against_references(
     fallbacks: Sequence[Reference] = (),
     *,
     is_referee: bool = False,
-    has_failed: bool = False,
+    needs_evidence: bool = False,
     find_difference: Callable[[Reference], Awaitable[str | None]] | None = None,
 ) -> bool:
     """Return whether this machine passes, which it cannot without a reference.
 
     If no audited final contribution matches, one of `fallbacks` may instead. Otherwise
     `find_difference` must confirm one of this machine's results, or this raises
-    `ReferenceMismatchError`. If the last check `has_failed`, both apply without a final one too.
+    `ReferenceMismatchError`. With `needs_evidence`, both apply without a final one too.
     """
     own_results = []
 
@@ -116,7 +116,7 @@ async def verify_against_references(
     async for reference in _iterate_references(run, reader, final_round, is_referee):
         if await is_reproduced(reference):
             return True
-    if not ((mismatch_count := len(own_results)) or has_failed):
+    if not ((mismatch_count := len(own_results)) or needs_evidence):
         return False
     for reference in fallbacks:
         if await is_reproduced(reference):

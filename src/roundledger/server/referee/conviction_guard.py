@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+from roundledger.client.package_check import MISSING_RECORD
 from roundledger.client.reader import Reader
 from roundledger.client.reference import (
     MAX_REFERENCE_COUNT,
@@ -45,6 +46,7 @@ class ConvictionGuard:
         # No manifest pins a plug-in's dependencies, and version 1 does not pin its release.
         self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
         self._random = context.random
+        self.latest_result: Reference | None = None
         self._reproduced: Reference | None = None
         self._has_disputed_match = False
         self._check_lock = asyncio.Lock()
@@ -88,6 +90,7 @@ class ConvictionGuard:
         reader, fallbacks = Reader(evaluator.downloader.session), self._draw_fallbacks(state)
         failure = self._check_failure  # The lack of a reference does not end a mismatch.
         compares_packages = self._has_disputed_match and not self._is_built_in
+        is_before_finality = not (self._is_built_in or state.final_round)
         try:
             if await verify_against_references(
                 run,
@@ -96,14 +99,26 @@ class ConvictionGuard:
                 evaluator.execute_slot,
                 fallbacks,
                 is_referee=True,
-                has_failed=failure is not None,
+                needs_evidence=failure is not None or is_before_finality,
                 find_difference=evaluator.find_package_difference if compares_packages else None,
             ):
-                self._is_release_known, failure = True, None
+                # A wrong release may match in the first rounds only.
+                self._is_release_known, failure = not is_before_finality, None
+            elif is_before_finality:
+                failure = await self._check_without_reference()
         except ReferenceMismatchError as error:
             failure = f"convictions wait, because {error}"
         if self._reproduced is reproduced:  # Otherwise a match has passed the check meanwhile.
             self._record_check(failure)
+
+    async def _check_without_reference(self) -> str | None:
+        """Return a failure if nobody confirms this machine, and its packages are not `init`'s."""
+        if self._has_disputed_match or self.latest_result is None:
+            return None
+        difference = await self._evaluator.find_package_difference(self.latest_result)
+        if difference in (None, MISSING_RECORD):
+            return None
+        return f"convictions wait until this machine reproduces a volunteer's result; {difference}"
 
     def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
         """A dispute holds finality, so no honest contribution may ever become final."""
