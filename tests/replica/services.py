@@ -34,7 +34,9 @@ class ScriptedReplica(AuditScript):
         self.voided_passes = VoidedPasses(self, self)
         final_rounds = SimpleNamespace(get_round=self.load_round)
         self.reads = ReadService(Mock(), self, self, final_rounds, self.voided_passes)
-        self.browsing = BrowsingService(self, self, self, self.liveness.presence)
+        self.browsing = BrowsingService(
+            self, self, self, self.liveness.presence, self.voided_passes
+        )
 
     def append(self, command):
         outcome = super().append(command)

@@ -1,5 +1,7 @@
 """The rules for excluding chunks of the dataset, and for removing their bytes."""
 
+from collections.abc import Iterable
+
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.orders import ExcludeData, RemoveData
@@ -54,13 +56,20 @@ def check_removal(state: LedgerState, action: RemoveData) -> None:
             )
 
 
-def check_pending_rechecks(state: LedgerState, action: RemoveData) -> None:
-    """Replicas check this before they log a removal. It is no rule of the transition."""
-    for slot in (item.header.body.slot for item in state.audits.rechecks):
-        if action.includes_slot(slot):
+def check_pending_rechecks(
+    state: LedgerState, action: RemoveData, due_slots: Iterable[tuple[int, int]] = ()
+) -> None:
+    """Replicas check this before they log a removal. It is no rule of the transition.
+
+    `due_slots` are the (round number, host index) of rechecks that the leader has yet to request.
+    """
+    requested = (item.header.body.slot for item in state.audits.rechecks)
+    slots = {*due_slots, *((slot.round_number, slot.host_index) for slot in requested)}
+    for readers in action.readers:
+        if any((readers.round_number, index) in slots for index in readers.host_indexes):
             raise RejectedCommandError(
                 f"the referee needs the data to re-execute a contribution to round "
-                f"{slot.round_number}; try again later"
+                f"{readers.round_number}; try again later"
             )
 
 

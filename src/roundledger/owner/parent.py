@@ -146,17 +146,17 @@ class ParentCheckpoint(ParentRun):
 
 
 async def find_disputed_round(session: Session, last_round: int) -> int | None:
-    """Return a round up to `last_round` that an open dispute can still give an advisory."""
-    disputes = (await session.call_replica(LIST_DISPUTES, Read())).disputes
-    numbers = (item.header.slot.round_number for item in disputes)
-    return min((number for number in numbers if number <= last_round), default=None)
+    """Return a round up to `last_round` that a dispute or a recheck can still give an advisory."""
+    reply = await session.call_replica(LIST_DISPUTES, Read())
+    numbers = (reply.first_recheck_round, *(i.header.slot.round_number for i in reply.disputes))
+    return min((number for number in numbers if number and number <= last_round), default=None)
 
 
 async def check_undisputed(session: Session, last_round: int) -> None:
     if round_number := await find_disputed_round(session, last_round):
         raise ConfigurationError(
-            f"a challenge of the final round {round_number} is open, so the checkpoint may rest on "
-            "a fake; try again once a referee has settled it"
+            f"a recheck or a challenge of the final round {round_number} is open, so the "
+            "checkpoint may rest on a fake; try again once a referee has settled it"
         )
 
 

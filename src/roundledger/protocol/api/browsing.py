@@ -99,6 +99,8 @@ class DisputeSummary(Message, frozen=True):
 
 class DisputesReply(Reply, frozen=True):
     disputes: tuple[DisputeSummary, ...]
+    # The earliest final round that the referee may yet re-execute, because its passes are void.
+    first_recheck_round: Positive | None = None
 
 
 class EvidenceRead(Read, frozen=True):

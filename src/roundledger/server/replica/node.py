@@ -118,7 +118,9 @@ class Replica:
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
         )
         self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
-        self._writes = WriteService(run, cluster, applier, signatures, history, final_rounds)
+        self._writes = WriteService(
+            run, cluster, applier, signatures, history, final_rounds, voided
+        )
         self._rechecks = RecheckRequester(
             cluster, self.state, final_rounds, voided, self._writes.load_final_slot
         )
@@ -126,7 +128,9 @@ class Replica:
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
         self._notices = LedgerNoticeService(keys, cluster, applier, history)
-        self._browsing = BrowsingService(self.log, applier, history, self._liveness.presence)
+        self._browsing = BrowsingService(
+            self.log, applier, history, self._liveness.presence, voided
+        )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()

@@ -28,6 +28,7 @@ from roundledger.server.replica.state.summaries import (
     summarize_participant,
     summarize_round,
 )
+from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 CACHED_EVIDENCE_COUNT = 1024
 
@@ -61,9 +62,15 @@ def _summarize_fraud_proof(proof: FraudProof) -> browsing.FalseOperation:
 
 class BrowsingService:
     def __init__(
-        self, log: ReplicatedLog, applier: Applier, history: HistoryStore, presence: PresenceTable
+        self,
+        log: ReplicatedLog,
+        applier: Applier,
+        history: HistoryStore,
+        presence: PresenceTable,
+        voided_passes: VoidedPasses,
     ) -> None:
         self._presence = presence
+        self._voided_passes = voided_passes
         self._activity = ActivityIndex(applier, history)
         self._log = log
         self._applier = applier
@@ -151,7 +158,12 @@ class BrowsingService:
             )
             for dispute in self._state.disputes
         )
-        return browsing.DisputesReply(self._state.position, disputes)
+        return browsing.DisputesReply(self._state.position, disputes, self._find_recheck_round())
+
+    def _find_recheck_round(self) -> int | None:
+        if not self._voided_passes.is_current():
+            return 1 if self._state.audits.draws_at_acceptance else None
+        return min((number for number, _ in self._voided_passes.list_due_rechecks()), default=None)
 
     async def get_evidence(self, request: browsing.EvidenceRead) -> browsing.EvidenceReply:
         await self._applier.prepare_read(request)

@@ -15,6 +15,7 @@ from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
+from roundledger.ledger.takedowns import check_pending_rechecks
 from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
@@ -26,7 +27,7 @@ from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import split_authorization, verify_authorization
-from roundledger.protocol.orders import AddReferee
+from roundledger.protocol.orders import AddReferee, RemoveData
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
@@ -40,6 +41,7 @@ from roundledger.server.replica.request_checks import check_request
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.voided_passes import VoidedPasses
 from roundledger.server.waiting import Batcher
 
 VERIFICATIONS_PER_ITERATION = 32
@@ -61,6 +63,7 @@ class WriteService:
         signatures: SignatureCache,
         history: HistoryStore,
         final_rounds: FinalRounds,
+        voided_passes: VoidedPasses,
     ) -> None:
         self._run = run
         self._cluster = cluster
@@ -69,6 +72,7 @@ class WriteService:
         self._signatures = signatures
         self._history = history
         self._final_rounds = final_rounds
+        self._voided_passes = voided_passes
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
         self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
         self._limiter = KeyLimiter(lambda: self._state.position)
@@ -109,6 +113,9 @@ class WriteService:
                     verify_key_generation(action, self._cluster.context.key_generation)
                 except ConfigurationError as error:
                     raise RejectedCommandError(str(error)) from error
+            elif isinstance(action, RemoveData):
+                await self._voided_passes.wait_until_current()
+                check_pending_rechecks(self._state, action, self._voided_passes.list_due_rechecks())
             return command
 
         async with self._limiter.track_request(None) as tracked:

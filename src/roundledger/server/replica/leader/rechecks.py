@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -56,23 +56,11 @@ class RecheckRequester:
             item for item in rechecks if not has_removed_data(self._state, item.header.body.slot)
         )
 
-    def _iterate_slots(self) -> Iterator[tuple[int, int]]:
-        """Yield (round number, host index), except for wrong slots and those without their data."""
-        slots = [item.slot for item in self._state.advisories]
-        slots += (item.slot for item in self._state.variations)
-        settled: set[tuple[int, int]] = {(slot.round_number, slot.host_index) for slot in slots}
-        for readers in self._state.removal.readers if self._state.removal else ():
-            settled.update((readers.round_number, index) for index in readers.host_indexes)
-        for round_number, contributions in self._voided_passes.group_by_round().items():
-            for contribution in contributions:
-                if (round_number, contribution.host_index) not in settled:
-                    yield round_number, contribution.host_index
-
     async def _request_batch(self) -> None:
         await self._voided_passes.wait_until_current()
         rechecks: list[Recheck] = []
         failed_round = 0
-        for round_number, host_index in list(self._iterate_slots()):
+        for round_number, host_index in self._voided_passes.list_due_rechecks():
             if len(rechecks) == MAX_PENDING_RECHECKS:
                 break
             if round_number != failed_round:

@@ -76,6 +76,25 @@ class VoidedPasses:
             lambda: {number: self.list_contributions(number) for number in self._candidates},
         )
 
+    def list_due_rechecks(self) -> list[tuple[int, int]]:
+        """Return (round number, host index) of each that the referee has yet to re-execute.
+
+        The ledger holds only one batch of them. Wrong slots and those without their data need none.
+        """
+        if not self._state.audits.draws_at_acceptance:
+            return []
+        slots = [item.slot for item in self._state.advisories]
+        slots += (item.slot for item in self._state.variations)
+        settled: set[tuple[int, int]] = {(slot.round_number, slot.host_index) for slot in slots}
+        for readers in self._state.removal.readers if self._state.removal else ():
+            settled.update((readers.round_number, index) for index in readers.host_indexes)
+        return [
+            (round_number, contribution.host_index)
+            for round_number, contributions in self.group_by_round().items()
+            for contribution in contributions
+            if (round_number, contribution.host_index) not in settled
+        ]
+
     def is_current(self) -> bool:
         return self._scanned_causes == self._list_causes()
 

@@ -1,0 +1,73 @@
+"""Irreversible steps wait for every recheck, also for those that the ledger does not hold yet."""
+
+import asyncio
+
+import pytest
+
+from roundledger.owner.parent import find_disputed_round
+from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.entries import RecordEquivocation
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.server.replica.peer_api import LEADER_PROPOSE
+from roundledger.training.dataset import count_chunks, hash_chunk
+from tests.client.scenarios import build_decoder_recipe, wait_for_completion
+from tests.ledger.script import build_header
+from tests.referee.test_mistakes import create_audited_cluster
+
+
+async def void_final_passes(cluster, session):
+    """Convict the host and the auditor of three final rounds, while the referee is down."""
+    cluster.start_nodes()
+    cluster.kill_process("referee-0")
+    cluster.start_participant(0)
+    cluster.start_participant(1, is_host=False, is_auditor=True)
+    await wait_for_completion(cluster)
+    for index in (0, 1):
+        context, slot = cluster.participants[index].participant._context, Slot(1, bytes(32), index)
+        headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
+        command = RecordEquivocation(EquivocationProof(*headers))
+        await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
+
+
+def test_round_counts_as_disputed_until_its_rechecks_are_complete():
+    cluster = create_audited_cluster(host_count=1)
+
+    async def run_scenario():
+        await void_final_passes(cluster, session := cluster.create_session("replica-0"))
+        for _ in range(20):
+            assert await find_disputed_round(session, 2) == 1
+            await asyncio.sleep(0.1)
+        cluster.start_node("referee-0")
+        await cluster.wait_for_state(lambda state: len(state.audits.rechecked_hosts) == 3)
+        assert await find_disputed_round(session, 3) is None
+
+    cluster.loop.run(run_scenario())
+
+
+def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
+    monkeypatch.setattr("roundledger.server.replica.leader.rechecks.MAX_PENDING_RECHECKS", 1)
+    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
+    chunks = RemovedChunks((ChunkRange(0, 1),), (hash_chunk(keyed_run.text[: spec.chunk_bytes]),))
+    removal = RemoveData(chunks, (RoundReaders(3, (0,)),))
+
+    async def submit_order(number, action):
+        order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
+        await cluster.create_session("owner").call_replica(SUBMIT_ORDER, OrderRequest(order))
+
+    async def run_scenario():
+        await void_final_passes(cluster, cluster.create_session("replica-0"))
+        await submit_order(1, ExcludeData(chunks.ranges, count_chunks(spec) - 1))
+        await cluster.wait_for_state(lambda state: state.audits.rechecks)
+        with pytest.raises(InvalidRequestError, match="contribution to round 3"):
+            await submit_order(2, removal)
+        cluster.start_node("referee-0")
+        await cluster.wait_for_state(lambda state: 3 in state.audits.rechecked_hosts)
+        await submit_order(3, removal)
+
+    cluster.loop.run(run_scenario())
