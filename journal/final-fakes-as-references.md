@@ -72,6 +72,11 @@ that reproduces no reference passes if such a process has the same packages ther
 - Once the colluders were convicted of equivocation, no final contribution was audited any more. The check then tried no other reference, and
   the earlier mismatch stayed until a restart, although an honest host had 16 rounds waiting. After a failed check, the non-final references now count by themselves.
 
+**A wrong conviction**, found by the same model. Before the first final round there was no reference, and that passed the check. On real processes, a referee with
+another dependency convicted the only, honest host in round 1. It now needs a passed contribution, a party of a dispute with its result, or the owner's packages. Requiring the
+last two together was rejected: a referee on another platform would then stop a run whose first host cheats. So that early, a wrong referee still convicts beside
+an equally wrong challenger, or in a run without the record.
+
 **Cost.** `init` of a plug-in starts one more process and reads its packages once. A volunteer that has the owner's packages, but whose CPU or a file outside them
 changes every reference and no probe of the self-test, used to be refused. It now enrolls and is [convicted](plugin-convictions.md). If the referee has the same fault as such a
 volunteer, the two convict honest hosts.

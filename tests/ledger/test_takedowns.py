@@ -6,7 +6,7 @@ from roundledger.ledger.disputes import check_challenge
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.state import RejectedCommandError
-from roundledger.ledger.takedowns import awaits_removal, check_removal
+from roundledger.ledger.takedowns import awaits_removal, check_pending_rechecks, check_removal
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.draws import Recheck
 from roundledger.protocol.entries import FinalSlot, OpenDispute
@@ -111,6 +111,7 @@ def test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one():
     apply_action(state, REMOVAL)
     state.audits.draws_at_acceptance = True
     assert [case.header for case in list_cases(state)] == [other.header]
+    check_pending_rechecks(state, REMOVAL)  # A later removal lists the same readers again.
 
 
 def test_a_removal_has_one_digest_per_chunk_of_a_text_and_none_for_shards():

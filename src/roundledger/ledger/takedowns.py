@@ -64,7 +64,8 @@ def check_pending_rechecks(
     `due_slots` are the (round number, host index) of rechecks that the leader has yet to request.
     """
     requested = (item.header.body.slot for item in state.audits.rechecks)
-    slots = {*due_slots, *((slot.round_number, slot.host_index) for slot in requested)}
+    executable = (slot for slot in requested if not has_removed_data(state, slot))
+    slots = {*due_slots, *((slot.round_number, slot.host_index) for slot in executable)}
     for readers in action.readers:
         if any((readers.round_number, index) in slots for index in readers.host_indexes):
             raise RejectedCommandError(

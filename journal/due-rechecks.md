@@ -1,0 +1,21 @@
+# A removal and a hand-over did not wait for rechecks
+
+**Found by** an independent test of the operator's tools, by a model that had not written the code.
+
+**Symptom.** A proof of a fake in round 64 convicted two colluders, which voided their passes of 63 earlier rounds. Round 60 held another fake.
+
+- `data remove` erased the data of that fake before its recheck. It never got an advisory, and `fetch --round 63` exited with 0.
+- `hand-over --round 63` succeeded. The advisory came 7 to 16 s later, and `fetch` refused the successor for good.
+
+**Cause.** The ledger holds one batch of at most 64 rechecks, and the leader requests the next when that is done. A removal looked only at the batch.
+A hand-over and `init --parent-url` looked only at disputes.
+
+**Fix.** Every replica derives the whole list, which the leader already used. A removal is refused while it names a slot on that list, and `/v1/disputes` has
+its earliest round. During the recount after a conviction that is round 1, because the dashboard reads the same endpoint and must not wait.
+
+Reading that check showed the opposite mistake too. A recheck that is logged just after a removal of its data stays in the state, and refused every
+later removal. It no longer counts.
+
+**Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, up to the round in question, and so need a working referee.
+
+**Tests.** `tests/replica/test_due_rechecks.py`, and `test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one` in `tests/ledger/test_takedowns.py`.
