@@ -120,7 +120,9 @@ def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
 
     async def report_dispute(session, endpoint, request, **options):
         if endpoint is LIST_DISPUTES:
-            return Mock(disputes=[Mock(header=Mock(slot=Mock(round_number=1)))])
+            return Mock(
+                disputes=[Mock(header=Mock(slot=Mock(round_number=1)))], first_recheck_round=None
+            )
         return await original_call(session, endpoint, request, **options)
 
     with monkeypatch.context() as patch:
