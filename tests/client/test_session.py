@@ -94,6 +94,20 @@ def test_silent_nodes_are_hedged_avoided_and_tried_again_later(loop, transport, 
     assert transport.called_names == ["a", "b", "c", "c", "a"]
 
 
+def test_silent_node_is_avoided_although_each_call_is_cancelled_before_its_hedge(
+    loop, transport, session
+):
+    transport.latencies_ms["a"] = 90
+    read_status(loop, session)
+    transport.latencies_ms["a"] = SILENT_MS
+    for timeout_seconds in (0.05, 0.2):
+        call = session.call_replica(GET_STATUS, Read())
+        with pytest.raises(TimeoutError):
+            loop.run_until_complete(asyncio.wait_for(call, timeout_seconds))
+    read_status(loop, session)
+    assert transport.called_names == ["a", "a", "a", "b"]
+
+
 def test_long_poll_is_hedged_only_when_overdue_and_does_not_wait_again(loop, transport, session):
     transport.latencies_ms["a"] = SILENT_MS
     loop.run_until_complete(session.call_replica(READ_ENTRIES, EntriesRead(1, wait_ms=2_000)))

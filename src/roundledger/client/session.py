@@ -276,6 +276,12 @@ class _Call(Generic[RequestT, ReplyT]):
         try:
             self._schedule_attempt()
             return await self._outcome
+        except asyncio.CancelledError:
+            # After one slow reply, each later call may be cancelled before its hedge is due.
+            silence_ms = get_monotonic_ms() - self._silence_start_ms
+            if self._attempts and silence_ms > self._session.min_hedge_ms:
+                self._session.suspect_node(next(iter(self._attempts)))
+            raise
         finally:
             self._cancel_timer()
             for task in self._attempts.values():
