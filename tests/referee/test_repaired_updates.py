@@ -11,10 +11,10 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.training.execution import CorruptInputError
-from tests.referee.scenarios import fetch_task
+from tests.referee.scenarios import fetch_task, wait_for_offences
 from tests.referee.test_referee import Scenario
 
 
@@ -110,3 +110,27 @@ def test_referee_restarts_instead_of_proposing_a_damaged_verdict_without_end():
     with pytest.raises(ExceptionGroup) as caught:
         Scenario().run(play_scenario)
     assert caught.group_contains(CorruptMemoryError, match="RecordVerdict")
+
+
+@pytest.mark.parametrize("fault", ["restart", "unavailable"])
+def test_fake_that_a_repair_has_found_convicts_despite_a_fault(monkeypatch, fault):
+    confirm_result, indexes = Evaluator.confirm_result, itertools.count()
+
+    async def fail_first_trial(*arguments):
+        if next(indexes) == 0:
+            await asyncio.sleep(1)
+            raise UnavailableError("the exclusions are not known yet")
+        return await confirm_result(*arguments)
+
+    async def play_scenario(cluster, auditor):
+        request = await build_request(cluster, host_index=0)
+        with pytest.raises(InvalidRequestError, match="false header"):
+            await auditor.session.call(["referee-0"], REEXECUTE_STRIPE, request)
+        if fault == "restart":
+            cluster.kill_process("referee-0")
+            cluster.start_node("referee-0")
+        # The referee would take over the audit after 40 s.
+        return await asyncio.wait_for(wait_for_offences(cluster, 1), 10)
+
+    monkeypatch.setattr(Evaluator, "confirm_result", fail_first_trial)
+    assert list(Scenario(faulty_step=2).run(play_scenario)) == [0]

@@ -18,7 +18,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.entries import Commit
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
@@ -29,6 +29,7 @@ from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.referee.suspect_cases import SuspectCases
 from roundledger.training.execution import Execution, ExecutionFailedError
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
@@ -65,14 +66,13 @@ class Referee:
         )
         self._repairs: SingleFlight[Header, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
-        # The headers that a repair did not reproduce.
-        self._suspect_cases: dict[Case, None] = {}
+        self._job_event = asyncio.Event()
+        self._suspect_cases = SuspectCases(context.disk, self._job_event.set)
         self._judge = judge = Judge(context, settings, follower, self._evaluator, confirmer)
         self._losses = LossRecorder(
             context, follower, self._evaluator, self._compute_standby_delay_ms
         )
         self._has_passed_self_test = False
-        self._job_event = asyncio.Event()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
         follower.defer_first_anchor()
@@ -192,9 +192,15 @@ class Referee:
     async def _settle_case(self, case: Case) -> None:
         try:
             await self._retry_executions(case.slot, partial(self._judge.settle_case, case))
-        finally:
-            self._suspect_cases.pop(case, None)
-            self._job_event.set()
+        except CorruptMemoryError:
+            # The case itself may be damaged. Its removal cancels this job, which must still raise.
+            with suppress(asyncio.CancelledError):
+                await self._suspect_cases.remove_case(case)
+            raise
+        except (NotFoundError, InvalidRequestError):  # Its inputs are gone.
+            await self._suspect_cases.remove_case(case)
+            raise
+        await self._suspect_cases.remove_case(case)
 
     async def _retry_executions(self, slot: Slot, settle: Job) -> None:
         subject, awaits_reference = str(slot), False
@@ -224,8 +230,7 @@ class Referee:
             execution = await self._repairs.compute(header, partial(self._execute_repair, request))
             result = execution.compute_result(self._run.run_id, header.slot)
             if result != get_claimed_result(header) and not request.is_settled:
-                self._suspect_cases[Case(request.header, request.stripe_weights)] = None
-                self._job_event.set()
+                await self._suspect_cases.add_case(Case(request.header, request.stripe_weights))
             # The update can be correct under a false trace commitment, and its round needs it.
             if _build_update_tree(execution).root != header.update_digest:
                 raise InvalidRequestError(f"executor {header.executor_index} signed a false header")
