@@ -15,7 +15,10 @@ from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.loadtest import recording
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.scenario import FaultKind
-from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.api.participation import ChallengeRequest, Duties
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
 
@@ -43,6 +46,21 @@ def check_recorded_calls(simulation):
     calls, create_unrecorded_transport = [], simulation.network.create_transport
     # By executor index and round number: the lowest log index at which the faulty node assigned it.
     unreliable_assignments = {}
+    # (client name, signed header) of each audit that the faulty node has listed.
+    unreliable_audits = set()
+
+    def is_refusal_of_damaged_header(call):
+        """An auditor lacks the executor's key, so it cannot check a header that it is given."""
+        is_invalid = call.error and call.error.code == InvalidRequestError.code
+        if not (is_invalid and isinstance(request := call.decode_request(), ChallengeRequest)):
+            return False
+        header = request.challenge.body.header
+        key = simulation.keyed_run.get_participant_key(header.body.executor_index)
+        try:
+            verify_signature(simulation.run.run_id, header, key.public_key)
+        except VerificationError:
+            return (call.client_name, header) in unreliable_audits
+        return False
 
     def append_call(call):
         # P8 lets the node with the wrong value answer wrongly. The monitor checks its certificates.
@@ -60,11 +78,14 @@ def check_recorded_calls(simulation):
                 reply.assignment.round_number,
             )
             unreliable_assignments.setdefault(key, reply.position.log_index)
+        if isinstance(reply, Duties):
+            unreliable_audits.update((call.client_name, task.header) for task in reply.audits)
         # The history checker expects every update to be kept.
         is_deleted = call.error and simulation.monitor.retention.may_lack_object(
             call.decode_request()
         )
-        calls.append(replace(call, reply=None, error=None) if is_unreliable or is_deleted else call)
+        is_omitted = is_unreliable or is_deleted or is_refusal_of_damaged_header(call)
+        calls.append(replace(call, reply=None, error=None) if is_omitted else call)
 
     def check_honest_request(checker, upload, check=UploadChecker.check_honest_request):
         """A host cannot know that only the faulty node has opened the round."""
