@@ -12,6 +12,7 @@ from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Revoke
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
 from roundledger.storage.disk import StorageError
@@ -44,9 +45,13 @@ def list_problem_codes(cluster, name):
     return [item.code for item in cluster.processes[name].call(problems.list_problems)]
 
 
+def has_origin_marker(disk):
+    return any(name.startswith("origin.") for name in disk.list_files())
+
+
 async def start_second_ledger(cluster):
     for name in cluster.replica_names:
-        cluster.node_disks[name].wipe()
+        cluster.reset_node_directory(name)
     restart_replicas(cluster, {name: {} for name in cluster.replica_names})
     wipe_aggregators(cluster)
     await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
@@ -61,7 +66,7 @@ def test_failed_mount_of_every_node_starts_no_second_ledger(marked_count):
         await cluster.finalize_rounds(2)
         images = copy_images(cluster)
         for name in cluster.replica_names[marked_count:]:
-            cluster.node_disks[name].wipe()
+            cluster.reset_node_directory(name)
         restart_replicas(cluster, {name: {} for name in images})
         wipe_aggregators(cluster)
         await asyncio.sleep(5)
@@ -77,7 +82,6 @@ def test_failed_mount_of_every_node_starts_no_second_ledger(marked_count):
     cluster.run_scenario(run_scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 wrote no `origin.*`")
 @simulate()
 async def test_failed_mount_at_the_first_upgraded_start_begins_no_second_ledger(cluster):
     for name in cluster.replica_names:
@@ -88,12 +92,63 @@ async def test_failed_mount_at_the_first_upgraded_start_begins_no_second_ledger(
     assert not any(node.log.last_index for node in cluster.nodes.values())
 
 
+def upgrade_replicas(cluster, images):
+    """Start on `images` and on node directories of 0.2.0, which record no start."""
+    for name in images:
+        cluster.node_disks[name].wipe()
+    restart_replicas(cluster, images)
+
+
+@simulate()
+async def test_failed_mounts_at_the_first_upgraded_start_elect_no_lagging_replica(cluster):
+    lagging_name = cluster.list_follower_names()[0]
+    cluster.kill_process(lagging_name)
+    await cluster.finalize_rounds(2)
+    images = copy_images(cluster)
+    upgrade_replicas(cluster, {name: {} for name in images} | {lagging_name: images[lagging_name]})
+    await asyncio.sleep(5)
+    assert not any(node.log.is_available() for node in cluster.nodes.values())
+
+    del images[lagging_name]
+    restart_replicas(cluster, images)
+    await wait_until(lambda: cluster.state.final_round == 2)
+    await cluster.finalize_rounds(1)
+
+
+@simulate()
+async def test_replacement_with_a_node_directory_of_an_earlier_release_needs_no_step(cluster):
+    await cluster.finalize_rounds(1)
+    upgrade_replicas(cluster, copy_images(cluster) | {"replica-0": {}})
+    await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
+    await cluster.finalize_rounds(1)
+    for name in cluster.replica_names:
+        disk = cluster.node_disks[name]
+        assert has_origin_marker(disk) and TRACKING_FILE_NAME in disk.list_files()
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_unstarted_run_of_an_earlier_release_names_the_file_that_starts_it(replica_count):
+    cluster = ReplicaCluster(replica_count=replica_count)
+
+    async def run_scenario():
+        upgrade_replicas(cluster, copy_images(cluster))
+        await asyncio.sleep(5)
+        for name in cluster.replica_names:
+            assert list_problem_codes(cluster, name) == ["ledger_missing"]
+            assert TRACKING_FILE_NAME in (await cluster.fetch_status(name)).waiting_for.message
+            cluster.node_disks[name].open_file(TRACKING_FILE_NAME, create=True).close()
+        restart_replicas(cluster, copy_images(cluster))
+        await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
+
+    cluster.loop.run(run_scenario())
+
+
 def test_single_replica_does_not_start_again_from_an_empty_directory():
     cluster = ReplicaCluster(replica_count=1)
 
     async def run_scenario():
         cluster.start_node("replica-0")
-        await wait_until(cluster.node_disks["replica-0"].list_files)
+        await wait_until(lambda: has_origin_marker(cluster.node_disks["replica-0"]))
         restart_replicas(cluster, {"replica-0": {}})
         await asyncio.sleep(5)
         assert list_problem_codes(cluster, "replica-0") == ["ledger_missing"]
@@ -142,7 +197,7 @@ def test_copy_of_a_lagging_replicas_snapshot_does_not_hide_a_lost_log(monkeypatc
             restart_replicas(cluster, {name: copy_images(cluster)[name] for name in images})
 
         for name in images:
-            cluster.node_disks[name].wipe()
+            cluster.reset_node_directory(name)
         wipe_aggregators(cluster)
         restart_replicas(cluster, {name: copy_images(cluster)[name] for name in images})
         await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
@@ -177,7 +232,7 @@ async def test_new_machine_and_failed_mount_elect_no_lagging_replica(cluster):
     await cluster.finalize_rounds(2)
     images = copy_images(cluster)
     new_name, unmounted_name = (name for name in images if name != lagging_name)
-    cluster.node_disks[new_name].wipe()
+    cluster.reset_node_directory(new_name)
     restart_replicas(cluster, images | {new_name: {}, unmounted_name: {}})
     await asyncio.sleep(5)
     assert not any(node.log.is_available() for node in cluster.nodes.values())
@@ -365,7 +420,7 @@ async def test_unwritable_node_directory_is_reported_and_tried_again(cluster):
     assert list_problem_codes(cluster, "replica-0") == ["node_directory_failing"]
     disk.failure_rate = 0.0
     await asyncio.sleep(6)
-    assert disk.list_files() and not list_problem_codes(cluster, "replica-0")
+    assert has_origin_marker(disk) and not list_problem_codes(cluster, "replica-0")
 
 
 async def fork_lagging_replica(cluster, has_order=False, returning_count=None):

@@ -101,7 +101,7 @@ def test_no_round_runs_on_a_ledger_that_lost_its_end(is_wiped, restarts_aggregat
         images = copy_images()
         markers = {name: disk.copy_image() for name, disk in cluster.node_disks.items()}
         for name in cluster.replica_names * is_wiped:
-            cluster.node_disks[name].wipe()  # As on new machines.
+            cluster.reset_node_directory(name)  # As on new machines.
         restart_replicas(old_images)
         for index in range(3 * restarts_aggregators):
             cluster.kill_process(f"aggregator-{index}")

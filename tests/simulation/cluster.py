@@ -32,6 +32,7 @@ from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.node import Replica
+from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.storage.disk import StorageError
 from tests.simulation.confirmer import SimulatedConfirmer
@@ -71,6 +72,8 @@ class SimulatedCluster:
         ]
         self.disks = {name: MemoryDisk(loop.random.getrandbits(64)) for name in self.node_names}
         self.node_disks = {name: MemoryDisk() for name in self.node_names}
+        for name in manifest.list_replica_names():
+            self.reset_node_directory(name)
         # The live nodes by name, and the live processes of nodes and participants by name.
         self.nodes = {}
         self.processes = {}
@@ -80,6 +83,10 @@ class SimulatedCluster:
         self.allows_restarts = False
         self.restarted_names = []
         self.observer = LedgerObserver(self.run, Reader(self.create_session("observer")))
+
+    def reset_node_directory(self, name):
+        """Leave a replica's node directory as `init` writes it."""
+        self.node_disks[name].restore_image({TRACKING_FILE_NAME: b""})
 
     def create_random(self):
         return Random(self.loop.random.getrandbits(64))

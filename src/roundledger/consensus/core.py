@@ -64,6 +64,7 @@ class Following:
     "rejoin_index",
     "has_begun_ledger",
     "_known_origin",
+    "_may_have_held_log",
     "_is_new",
     "_unanswered_vote",
     "_settled_change_count",
@@ -83,17 +84,20 @@ class Consensus:
         anchor: LogPosition = LOG_START,
         known_origin: int = UNUSED_NONCE,
         is_new: bool = False,
+        may_have_held_log: bool = False,
     ) -> None:
         """`random` draws the nonce, so it must not repeat the values of an earlier start.
 
         `known_origin` is that of a log which this replica has held, recorded apart from its disk.
         `is_new` says that its log is a copy which it made after a start without one.
+        `may_have_held_log` says that the lack of a `known_origin` proves no first start.
         """
         self._settings = settings
         self._random = random
         self.timer = ElectionTimer(settings, random)
         self.log = Log(replica_count, stored, settings, anchor)
         self._known_origin = known_origin
+        self._may_have_held_log = may_have_held_log or bool(known_origin)
         self._is_new = is_new or not stored.outline.origin
         # Whether this process took part in the first election of the ledger.
         self.has_begun_ledger = False
@@ -290,7 +294,7 @@ class Consensus:
             replica_index,
             self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER),
             origin=self.log.outline.origin or self._known_origin,
-            has_lost_log=self._is_new and bool(self._known_origin),
+            has_lost_log=self._is_new and self._may_have_held_log,
             is_new=self._is_new,
         )
         self.role = None

@@ -58,9 +58,10 @@ def explain_conflict(replica_indexes: list[int]) -> str:
 
 def explain_lost_logs(replica_indexes: list[int]) -> str:
     return (
-        f"{_format_names(replica_indexes)} held the ledger before and started on an empty data "
-        "directory; mount or restore those directories. If their data is gone for good, delete "
-        "origin.* in their node directories and restart them, which abandons what only they had"
+        f"{_format_names(replica_indexes)} started on an empty data directory and may have held "
+        "the ledger before; mount or restore those directories. If the run has never started, or "
+        "their data is gone for good, create the file origin-tracked and delete any origin.* in "
+        "their node directories and restart them, which abandons what only they had"
     )
 
 

@@ -35,6 +35,7 @@ from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
+from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import read_file, write_file
@@ -272,6 +273,7 @@ def _write_nodes(
         if node.role == NodeRole.REPLICA:
             node_directory.add_replica_key(replica_seeds[node.index])
             node_directory.add_beacon(beacon)
+            write_file(node_directory.path / TRACKING_FILE_NAME, b"")
         elif node.role == NodeRole.AGGREGATOR and run.manifest.recipe.shards:
             shutil.copytree(
                 directory.shards_path, node_directory.shards_path, copy_function=os.link

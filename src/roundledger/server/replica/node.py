@@ -38,7 +38,11 @@ from roundledger.server.replica.leader.rechecks import RecheckRequester
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
-from roundledger.server.replica.origin_marker import read_origin_marker, write_origin_marker
+from roundledger.server.replica.origin_marker import (
+    is_origin_tracked,
+    read_origin_marker,
+    write_origin_marker,
+)
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.event_logger import EventLogger
@@ -69,6 +73,7 @@ class Replica:
         self._has_snapshot = snapshot.known_link.log_index > 0
         self._context = context
         self._known_origin = read_origin_marker(context)
+        self._is_origin_tracked = is_origin_tracked(context)
         self._settings = settings
         self._keys = keys
         self._beacons = beacons
@@ -94,6 +99,7 @@ class Replica:
             applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
             known_origin=self._known_origin,
+            is_origin_tracked=self._is_origin_tracked,
         )
         peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
         self._handover = Handover(
@@ -225,7 +231,7 @@ class Replica:
         }
 
     async def _record_origin(self) -> None:
-        if not self._known_origin:
+        if not (self._known_origin and self._is_origin_tracked):
             await self._cluster.role_changes.wait_until(self.log.is_available, None)
             await write_origin_marker(self._context, self.log.origin)
 

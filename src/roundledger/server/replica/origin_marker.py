@@ -13,6 +13,9 @@ from roundledger.server.node import NodeContext
 from roundledger.storage.disk import Disk, StorageError
 
 RETRY_DELAY_MS = 5_000
+# Only beside this file does a missing marker prove a first start. Releases up to 0.2.0 wrote
+# neither, whether or not the run had begun.
+TRACKING_FILE_NAME = "origin-tracked"
 
 
 def _format_prefix(context: NodeContext) -> str:
@@ -28,16 +31,24 @@ def read_origin_marker(context: NodeContext) -> int:
     )
 
 
+def is_origin_tracked(context: NodeContext) -> bool:
+    return not context.node_disk or TRACKING_FILE_NAME in context.node_disk.list_files()
+
+
 async def write_origin_marker(context: NodeContext, origin: int) -> None:
     """Call this once the replica is active. Earlier, a crash could leave a marker and no log."""
-    name = f"{_format_prefix(context)}{origin:014x}"
+    for name in f"{_format_prefix(context)}{origin:014x}", TRACKING_FILE_NAME:
+        await _retry_file_creation(context, name)
+
+
+async def _retry_file_creation(context: NodeContext, name: str) -> None:
     while context.node_disk:
         try:
             await asyncio.to_thread(_create_file, context.node_disk, name)
         except StorageError:
             context.problems.report_problem(
                 "node_directory_failing",
-                f"cannot create {name} in its node directory, so it would take a failed mount of "
+                f"cannot create {name} in its node directory, so it could take a failed mount of "
                 "its data directory for a first start",
             )
             await asyncio.sleep(RETRY_DELAY_MS / 1000)

@@ -80,9 +80,11 @@ class ReplicatedLog:
         applied_index: int = 0,
         known_commit_index: int = 0,
         known_origin: int = UNUSED_NONCE,
+        is_origin_tracked: bool = True,
     ) -> None:
         """`applied_index` is the index of the owner's snapshot. `known_commit_index` is an index
         that an earlier process applied, if that is later. `known_origin` is as in `Consensus`.
+        Unless `is_origin_tracked`, an earlier process may have held a log without recording that.
 
         `random` draws the nonce, so it must not repeat the values of an earlier start.
         """
@@ -93,6 +95,7 @@ class ReplicatedLog:
         self._random = random
         self._settings = settings
         self._known_origin = known_origin
+        self._may_have_held_log = bool(known_origin) or not is_origin_tracked
         self._has_loss_marker = False
         self.applied_index = applied_index
         self._snapshot_index = max(applied_index, known_commit_index)
@@ -345,7 +348,7 @@ class ReplicatedLog:
             if is_only_copy:
                 self._require_snapshot_entries(store.initial_state.last_index)
             self._require_known_origin(store.initial_state.outline.origin)
-            self._has_loss_marker = await record_loss(self._disk, store, bool(self._known_origin))
+            self._has_loss_marker = await record_loss(self._disk, store, self._may_have_held_log)
             self._core = Consensus(
                 self._replica_index,
                 self._replica_count,
@@ -355,6 +358,7 @@ class ReplicatedLog:
                 anchor,
                 self._known_origin,
                 is_new=self._has_loss_marker,
+                may_have_held_log=self._may_have_held_log,
             )
             if is_only_copy and not self._core.log.contains(anchor):
                 raise build_missing_entry_error(anchor)
