@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 
 from roundledger.ledger.audits.dealer import compute_beacon_value
+from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.throughput import AuditThroughput
@@ -25,6 +26,15 @@ MIN_BATCHING_HOST_COUNT = 100
 BATCH_INTERVAL_MS = 50
 BATCHES_PER_ROUND = 400
 HOSTS_PER_DELAY_MS = 24
+
+
+def find_abandoned_dispute(round_: Round) -> Blocker | None:
+    """The ledger lets a dispute hold only the rounds in which its accused still takes part."""
+    for item in round_.abandoned.values():
+        if item.audits.phase is AuditPhase.DISPUTED:
+            accused, number = item.header.executor_index, round_.round_number
+            return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
+    return None
 
 
 def _compute_max_delay_ms(state: LedgerState) -> int:

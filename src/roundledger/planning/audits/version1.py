@@ -19,7 +19,11 @@ from roundledger.ledger.audits.version1.assignment import (
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
-from roundledger.planning.audits.base import AuditPlanner, describe_depleted_pool
+from roundledger.planning.audits.base import (
+    AuditPlanner,
+    describe_depleted_pool,
+    find_abandoned_dispute,
+)
 from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
@@ -159,7 +163,7 @@ class SealDrawPlanner(AuditPlanner):
         return super().observe_entry(outcome)
 
     def find_finality_blocker(self, round_: Round) -> Blocker | None:
-        return find_standing_blocker(self._state, round_)
+        return find_standing_blocker(self._state, round_) or find_abandoned_dispute(round_)
 
     def iterate_deadlines_ms(self) -> Iterator[int]:
         return (audit.deadline_ms for audit in self._state.audits.pending.values())

@@ -25,6 +25,7 @@ from roundledger.planning.audits.base import (
     AuditPlanner,
     compute_batch_interval_ms,
     describe_depleted_pool,
+    find_abandoned_dispute,
 )
 from roundledger.planning.audits.idle_work import IdleWork
 from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
@@ -40,14 +41,19 @@ from roundledger.protocol.identifiers import (
 _Selected = tuple[Contribution, AuditReason]
 
 
+def _find_oldest_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
+    if (oldest := state.oldest_round) is None:
+        return None
+    return find_abandoned_dispute(oldest) or find_finality_blocker(state, oldest, time_ms)
+
+
 def _is_reveal_blocker(blocker: Blocker | None) -> bool:
     return blocker is not None and blocker.code == "reveal"
 
 
 def needs_beacon(state: LedgerState, time_ms: int) -> bool:
     """Return whether only its secret keeps the oldest round from becoming final."""
-    oldest = state.oldest_round
-    return oldest is not None and _is_reveal_blocker(find_finality_blocker(state, oldest, time_ms))
+    return _is_reveal_blocker(_find_oldest_blocker(state, time_ms))
 
 
 class AcceptanceDrawPlanner(AuditPlanner):
@@ -71,8 +77,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
                 self._block_draw_index = self._state.log_index
         return super().observe_entry(outcome) or isinstance(outcome.command, Accept)
 
-    def find_finality_blocker(self, round_: Round) -> None:
-        """The ledger enforces every condition itself."""
+    def find_finality_blocker(self, round_: Round) -> Blocker | None:
+        return find_abandoned_dispute(round_)
 
     def iterate_deadlines_ms(self) -> Iterator[int]:
         if self._state.audits.pending:
@@ -88,12 +94,12 @@ class AcceptanceDrawPlanner(AuditPlanner):
 
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
         """The draws come first, because the other entries would invalidate them."""
-        state, pool, oldest = self._state, self._state.audits.pool, self._state.oldest_round
+        state, pool = self._state, self._state.audits.pool
         if draws := self._plan_draws(time_ms):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
-        blocker = find_finality_blocker(state, oldest, time_ms) if oldest else None
+        blocker = _find_oldest_blocker(state, time_ms)
         if _is_reveal_blocker(blocker):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
         elif blocker and blocker.code == "audits" and pool.ready and is_pool_depleted(pool):
