@@ -14,6 +14,7 @@ from roundledger.server.replica.state.history_records import DETAILS_DIRECTORY, 
 from roundledger.storage.disk import StorageError
 from roundledger.storage.record_log import RecordLog
 from tests.replica.cluster import ReplicaCluster, simulate
+from tests.replica.test_failed_mounts import list_problem_codes
 from tests.replica.test_lost_data import read_records
 from tests.simulation.loop import wait_until
 
@@ -151,8 +152,10 @@ def test_replica_starts_and_serves_while_its_history_directory_fails(monkeypatch
                 for item in (name, peer_name)
             ]
             assert replace(actual, position=expected.position) == expected
+        assert list_problem_codes(cluster, name) == ["history_failing"]
         monkeypatch.undo()
         await asyncio.sleep(5)
+        assert not list_problem_codes(cluster, name)
         require_equal_records(cluster, name, peer_name, 4)
         assert cluster.nodes[name].collect_metrics()["roundledger_replica_uncopied_rounds"] == 0
 

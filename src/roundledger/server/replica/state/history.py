@@ -231,6 +231,7 @@ class HistoryStore:
         ]
 
     async def _save_rounds(self) -> None:
+        problems = self._cluster.context.problems
         while True:
             await self._changes.wait_until(lambda: self._unsaved, None)
             first_round = min(self._unsaved)
@@ -240,8 +241,14 @@ class HistoryStore:
                 await asyncio.to_thread(self._write_batch, first_round, batch)
             except StorageError as error:
                 logger.warning("cannot store round %d: %s", first_round, error)
+                problems.report_problem(
+                    "history_failing",
+                    f"cannot store final round {first_round} in its history directory, so it "
+                    "keeps new records in memory and writes no snapshot; its log has the cause",
+                )
                 await asyncio.sleep(RETRY_DELAY_MS / 1000)
                 continue
+            problems.clear_problem("history_failing")
             for round_number in range(first_round, first_round + len(batch)):
                 del self._unsaved[round_number]
             self._changes.notify()
