@@ -5,6 +5,7 @@ Its settings are `audit_rate = 1`, `repeat_rate = 0` and `last_round = 2`. Its k
 
 import asyncio
 import shutil
+import time
 from pathlib import Path
 
 from roundledger.client.context import RunResources
@@ -18,7 +19,7 @@ from roundledger.protocol.audits import Challenge
 from roundledger.training.execution import execute_contribution
 from tests.cluster.support import ProcessRun
 from tests.referee.scenarios import fetch_task
-from tests.support.commands import run_failing, run_json
+from tests.support.commands import TIMEOUT_SECONDS, run_failing, run_json, start_command
 
 ARCHIVE_PATH = Path(__file__).with_name("unstarted-run-0.1.0.tar.xz")
 
@@ -35,8 +36,19 @@ async def challenge_slot(test_run, round_number, host_index):
     await session.call_replica(SUBMIT_CHALLENGE, request)
 
 
+def test_up_names_the_file_that_begins_the_run(tmp_path):
+    shutil.unpack_archive(ARCHIVE_PATH, tmp_path)
+    log_path, deadline = tmp_path / "up.log", time.monotonic() + TIMEOUT_SECONDS
+    with start_command(log_path, "up", tmp_path / "run", "--ephemeral-ports"):
+        while "create the file origin-tracked" not in log_path.read_text():
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
+
+
 def test_fetch_is_refused_once_an_executor_and_its_only_auditor_are_convicted(tmp_path):
     shutil.unpack_archive(ARCHIVE_PATH, tmp_path)
+    for path in tmp_path.glob("run/nodes/replica-*"):
+        (path / "origin-tracked").touch()
     owner = Owner(tmp_path / "run")
     assert owner.run.manifest.format_version == 1
 

@@ -18,7 +18,7 @@ from roundledger.harness.processes import ChildProcess, start_child
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.common import Empty, Read
-from roundledger.protocol.api.health import GET_READINESS
+from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS
 from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import compute_majority
@@ -301,6 +301,7 @@ class LocalCluster:
         stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
         quorum_groups = [manifest.list_replica_names(), *stripe_groups]
         deadline = loop.time() + DEFAULT_TIMEOUT_SECONDS
+        logged_problems: set[tuple[str, str]] = set()
         while True:
             results = await asyncio.gather(*map(self._probe_readiness, self.nodes))
             problems = {name: item for name, item in zip(self.nodes, results, strict=True) if item}
@@ -315,7 +316,20 @@ class LocalCluster:
                     raise ClusterError(crashes[failed_names[0]])
             if problems.keys() == crashes.keys() or loop.time() > deadline:
                 return problems | crashes
+            await asyncio.gather(*(self._log_problems(name, logged_problems) for name in problems))
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _log_problems(self, name: str, logged_problems: set[tuple[str, str]]) -> None:
+        """Warn at once of a missing or forked ledger, which no wait repairs."""
+        with suppress(RequestError):
+            health = await self.transport.call(
+                name, GET_HEALTH, Empty(), timeout_ms=_PROBE_TIMEOUT_MS
+            )
+            for problem in health.problems:
+                key = name, problem.code
+                if problem.code.startswith("ledger_") and key not in logged_problems:
+                    logged_problems.add(key)
+                    logger.warning("%s is not ready: %s", name, problem.message)
 
     def _describe_crash(self, node: LocalNode) -> str:
         return f"{node.name} exited; {node.log_path} ends with: {node.read_last_log_line()}"
