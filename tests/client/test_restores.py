@@ -270,46 +270,98 @@ def test_followers_return_to_the_latest_ledger_from_a_rejected_one():
     cluster.loop.run(run_scenario())
 
 
-STARTS_FIRST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no node contradicts the restored ledger yet"
-)
+AGGREGATOR_NAMES = "aggregator-0", "aggregator-1", "aggregator-2"
 
 
-@pytest.mark.parametrize("starts_first", [False, pytest.param(True, marks=STARTS_FIRST)])
-def test_lagging_aggregator_does_not_stay_on_wrongly_restored_replicas(starts_first):
-    run, lagging_name, other_names = (
-        RestorableRun(),
-        "aggregator-0",
-        ("aggregator-1", "aggregator-2"),
-    )
+def copy_replicas(cluster):
+    names = cluster.run.manifest.list_replica_names()
+    return {name: cluster.disks[name].copy_image() for name in names}
+
+
+async def restore_nodes(cluster, images):
+    for name, image in images.items():
+        cluster.kill_process(name)
+        cluster.disks[name].restore_image(image)
+        cluster.start_node(name)
+    await asyncio.sleep(8)
+
+
+async def follow_restored_replicas(run, lagging_name, absent_names, is_empty=False):
+    """Start a lagging follower on a backup of the replicas. Return the replicas' latest images."""
     cluster = run.cluster
+    await run.start_run()
+    await wait_until(lambda: "ledger.anchor" in cluster.disks[lagging_name].list_files())
+    cluster.kill_process(lagging_name)
+    if is_empty:
+        cluster.disks[lagging_name].wipe()
+    backups = copy_replicas(cluster)
+    final_round = 4 if lagging_name in AGGREGATOR_NAMES else 0  # Only the referee audits.
+    await cluster.wait_for_state(
+        lambda state: state.head_round >= 4 and state.final_round >= final_round
+    )
+    images = copy_replicas(cluster)
+    for name in absent_names:
+        cluster.kill_process(name)
+    await restore_nodes(cluster, backups)
+    cluster.start_node(lagging_name)
+    await asyncio.sleep(5)
+    return images
 
-    def copy_replicas():
-        names = cluster.run.manifest.list_replica_names()
-        return {name: cluster.disks[name].copy_image() for name in names}
 
-    async def restore_replicas(images):
-        for name, image in images.items():
-            cluster.kill_process(name)
-            cluster.disks[name].restore_image(image)
+@pytest.mark.parametrize("starts_first", [False, True])
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("lagging_name", ["aggregator-0", "referee-0"])
+def test_lagging_follower_does_not_stay_on_wrongly_restored_replicas(
+    starts_first, is_empty, is_restarted, lagging_name
+):
+    run = RestorableRun()
+    cluster = run.cluster
+    cluster.allows_restarts = starts_first
+    absent_names = [name for name in AGGREGATOR_NAMES if starts_first and name != lagging_name]
+
+    async def run_scenario():
+        images = await follow_restored_replicas(run, lagging_name, absent_names, is_empty)
+        for name in absent_names:
             cluster.start_node(name)
-        await asyncio.sleep(8)
+        if is_restarted:
+            images[lagging_name] = cluster.disks[lagging_name].copy_image()
+        await restore_nodes(cluster, images)
+        assert all(map(cluster.is_ready, cluster.node_names))
+        assert cluster.restarted_names in ([], [lagging_name])
+
+        cluster.kill_process("aggregator-1")  # Finality now needs the lagging node.
+        last_round = cluster.nodes["replica-0"].state.head_round + 2
+        state = await cluster.wait_for_state(lambda state: state.final_round >= last_round)
+        assert not state.convictions
+
+    cluster.loop.run(run_scenario())
+
+
+def test_follower_keeps_an_unverified_anchor_until_the_run_accepts_another_ledger():
+    run = RestorableRun()
+
+    async def run_scenario():
+        images = await follow_restored_replicas(run, "aggregator-0", AGGREGATOR_NAMES[1:])
+        await restore_nodes(run.cluster, images)
+        assert not run.cluster.is_ready("aggregator-0")
+
+    run.cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("kept_name", ["aggregator-0", "referee-0"])
+def test_follower_keeps_a_verified_anchor_although_every_other_node_is_restored(kept_name):
+    run = RestorableRun()
+    cluster = run.cluster
 
     async def run_scenario():
         await run.start_run()
-        cluster.kill_process(lagging_name)
-        backups = copy_replicas()
+        backups = {name: disk.copy_image() for name, disk in cluster.disks.items()}
+        del backups[kept_name]
+        await restore_nodes(cluster, copy_replicas(cluster))
         await cluster.wait_for_state(lambda state: state.final_round >= 4)
-        images = copy_replicas()
-        for name in other_names * starts_first:
-            cluster.kill_process(name)
-        await restore_replicas(backups)
-        cluster.start_node(lagging_name)
-        await asyncio.sleep(5)
-        for name in other_names * starts_first:
-            cluster.start_node(name)
-        await restore_replicas(images)
-        assert all(map(cluster.is_ready, cluster.node_names))
+        await restore_nodes(cluster, backups)
+        assert [name for name in cluster.node_names if not cluster.is_ready(name)] == [kept_name]
 
     cluster.loop.run(run_scenario())
 

@@ -6,7 +6,7 @@ import pytest
 
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.replies import Position, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, Position, UnavailableError
 from tests.replica.cluster import ScriptedAggregator, simulate
 from tests.replica.test_state_checks import build_check
 from tests.replica.test_wrong_values import corrupt_lineage_count
@@ -71,3 +71,16 @@ async def test_restarted_follower_calls_no_replica_before_one_shows_its_anchor(c
         with pytest.raises(UnavailableError, match="followed before"):
             await follower.call_replica(nodes.GET_COMMIT_POSITION, Empty())
         await asyncio.sleep(0.1)
+
+
+@simulate()
+async def test_one_replica_that_rejects_a_provisional_anchor_causes_no_restart(cluster):
+    async def reject_poll(_):
+        raise InvalidRequestError("the ledger lacks the committed entry")
+
+    follower = cluster.aggregators[0].follower
+    follower.defer_first_anchor()
+    cluster.nodes[cluster.get_leader_name()].service.bind(nodes.FOLLOW_LEDGER, reject_poll)
+    await asyncio.sleep(1)
+    await cluster.enroll_participant(9)
+    await wait_until(lambda: 9 in follower.state.participants)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.snapshots import (
@@ -78,6 +79,8 @@ class LedgerFollower:
         self._has_snapshot = False
         # Whether the latest answer to a poll came from a ledger that contains the anchor.
         self._is_anchored = False
+        # The replicas that have rejected the anchor since one last accepted it.
+        self._rejecting_names: set[str] = set()
         self._caught_up_ms: int | None = None
         self._calls = AbortableCalls(context.transport)
         self._changes = ChangeNotifier()
@@ -192,6 +195,37 @@ class LedgerFollower:
         self._replica_names.sort(key=lambda other_name: other_name != reply.leader_name)
         self._apply_reply(reply)
         self._problems.clear_problem("ledger_unreadable")
+        if self._anchor.is_unverified:
+            result = await self._check_anchor(name, self._anchor.get_check())
+            if result and result.is_verified:
+                self._anchor.mark_verified()
+
+    async def _check_anchor(
+        self, name: str, anchor: nodes.StateCheck | None
+    ) -> nodes.AnchorReply | None:
+        request, timeout_ms = nodes.AnchorRequest(anchor), self._poll_margin_ms
+        with suppress(RequestError):
+            return await self._transport.call(
+                name, nodes.CHECK_ANCHOR, request, timeout_ms=timeout_ms
+            )
+        return None
+
+    async def _leave_abandoned_ledger(self, name: str, rejection: InvalidRequestError) -> None:
+        """Restart without an anchor that is provisional, or that the run has decided against."""
+        self._rejecting_names.add(name)
+        if len(self._rejecting_names) < min(2, len(self._replica_names)):
+            return  # One replica may hold a wrong value.
+        if self._anchor.is_provisional:
+            raise RestartRequestedError(
+                f"it followed an unconfirmed ledger: {rejection}"
+            ) from rejection
+        if self._anchor.is_unverified:
+            result = await self._check_anchor(name, self._anchor.fallback)
+            if result and result.is_accepted:
+                raise RestartRequestedError(
+                    f"it followed a ledger that the run has abandoned: {rejection}",
+                    self._anchor.restore_fallback,
+                ) from rejection
 
     def _record_timeout(self, name: str) -> None:
         self._penalty_end_ms[name] = get_monotonic_ms() + TIMEOUT_PENALTY_MS
@@ -214,22 +248,20 @@ class LedgerFollower:
                 name, nodes.FOLLOW_LEDGER, request, timeout_ms=timeout_ms
             )
         except InvalidRequestError as error:
-            if self._anchor.is_provisional:
-                raise RestartRequestedError(
-                    f"it followed an unconfirmed ledger: {error}"
-                ) from error
+            self._is_anchored = False
+            await self._leave_abandoned_ledger(name, error)
             advice = (
                 "start the replicas on their latest data directories, or restore this node from "
                 f"the same backup as them. Deleting its {ANCHOR_NAME} suffices only if no round "
                 "has become final since that backup"
             )
             self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
-            self._is_anchored = False
             # Every replica must see the anchor soon, so that it refuses its clients.
             self._penalty_end_ms = dict.fromkeys(self._penalty_end_ms, 0)
             raise UnavailableError(str(error)) from error
         self._problems.clear_problem("ledger_forked")
         self._is_anchored = True
+        self._rejecting_names.clear()
         return reply
 
     async def _load_snapshot(self, name: str) -> None:

@@ -2,6 +2,9 @@
 
 Replicas that have all lost their data cannot tell a new ledger from a first start. A follower
 can, and it neither follows nor reports to a ledger that lacks its anchor.
+
+An anchor that has passed a replica's restart is *unverified* until that ledger is known to be no
+old copy. See journal/lagging-follower-on-a-backup.md.
 """
 
 import asyncio
@@ -21,8 +24,10 @@ logger = logging.getLogger(__name__)
 
 
 class _AnchorFile(Record, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     check: StateCheck
+    is_unverified: bool = False
+    fallback: StateCheck | None = None
 
 
 class LedgerAnchor:
@@ -31,6 +36,9 @@ class LedgerAnchor:
         self._check: StateCheck | None = None
         # While true, the anchor stays in memory, because the run may yet reject its ledger.
         self.is_provisional = False
+        self.is_unverified = False
+        # While `is_unverified`: the last verified anchor, if there was one.
+        self.fallback: StateCheck | None = None
         self._has_changed = asyncio.Event()
 
     def get_check(self) -> StateCheck | None:
@@ -39,8 +47,22 @@ class LedgerAnchor:
     def advance(self, check: StateCheck) -> None:
         current = self.get_check()
         if current is None or check.log_index > current.log_index:
+            may_have_forked = current is None or check.rejoin_nonce != current.rejoin_nonce
+            if may_have_forked and not self.is_unverified:
+                self.is_unverified, self.fallback = True, current
             self._check = check
             self._has_changed.set()
+
+    def mark_verified(self) -> None:
+        self.is_unverified, self.fallback = False, None
+        self._has_changed.set()
+
+    async def restore_fallback(self) -> None:
+        """Call this only once the node has stopped."""
+        if self.fallback:
+            write_snapshot(self._disk, ANCHOR_NAME, encode(_AnchorFile(2, self.fallback)))
+        else:
+            self._disk.delete_file(ANCHOR_NAME)
 
     def confirm_ledger(self) -> None:
         if self.is_provisional:
@@ -56,7 +78,9 @@ class LedgerAnchor:
             logger.warning("cannot read %s: %s", ANCHOR_NAME, error)
             return
         check_encoded_version(ANCHOR_NAME, payload, _AnchorFile)
-        self._check = decode(payload, _AnchorFile).check
+        stored = decode(payload, _AnchorFile)
+        self._check, self.fallback = stored.check, stored.fallback
+        self.is_unverified = stored.is_unverified
         self.is_provisional = False
 
     async def save_changes(self) -> None:
@@ -64,7 +88,7 @@ class LedgerAnchor:
             await self._has_changed.wait()
             self._has_changed.clear()
             if not self.is_provisional and (check := self.get_check()):
-                payload = encode(_AnchorFile(1, check))
+                payload = encode(_AnchorFile(2, check, self.is_unverified, self.fallback))
                 try:
                     await asyncio.to_thread(write_snapshot, self._disk, ANCHOR_NAME, payload)
                 except StorageError as error:

@@ -111,6 +111,18 @@ class FollowReply(CheckedReply, frozen=True):
     state_check: StateCheck | None = None
 
 
+class AnchorRequest(CheckedMessage, frozen=True):
+    # The request is invalid if the ledger does not contain this position.
+    anchor: StateCheck | None
+
+
+class AnchorReply(CheckedReply, frozen=True):
+    # The ledger takes clients' requests, because it is known to be no old copy.
+    is_verified: bool
+    # So many aggregators follow it that no majority of a group can contradict it.
+    is_accepted: bool
+
+
 class SnapshotRequest(Message, frozen=True):
     layout_digest: Digest
 
@@ -148,6 +160,9 @@ PROPOSE = Endpoint(
 )
 FOLLOW_LEDGER = Endpoint(
     "follow_ledger", FollowRequest, FollowReply, "Wait for committed entries or a new leader."
+)
+CHECK_ANCHOR = Endpoint(
+    "check_anchor", AnchorRequest, AnchorReply, "Whether the run has accepted this ledger."
 )
 GET_SNAPSHOT = Endpoint(
     "get_snapshot", SnapshotRequest, SnapshotReply, "The latest confirmed ledger state."

@@ -89,7 +89,7 @@ class ForkGuard:
         replica_count = len(self._context.run.manifest.replica_keys)
         verified_count = len(self._verified_nonces.intersection(nonces))
         is_verified = (
-            _intersects_every_majority(verified_count, replica_count) or self._is_accepted()
+            _intersects_every_majority(verified_count, replica_count) or self.is_accepted()
         )
         if is_verified and log.is_leader:
             self._verified_nonces.update(nonces)
@@ -126,7 +126,7 @@ class ForkGuard:
                 f"{conflict}. This replica's own log lacks committed entries that "
                 f"{', '.join(names)} have applied, so keep the others' directories"
             )
-        if conflict and self._is_accepted():
+        if conflict and self.is_accepted():
             return f"{conflict}. This replica's own log has every entry that the aggregators name"
         return conflict
 
@@ -190,7 +190,7 @@ class ForkGuard:
         latest_nonce = self._find_latest_nonce()
         return {name for name, nonce in self._acceptances.items() if nonce == latest_nonce}
 
-    def _is_accepted(self) -> bool:
+    def is_accepted(self) -> bool:
         names = self._list_accepting_names()
         return all(
             _intersects_every_majority(len(names.intersection(group)), len(group))

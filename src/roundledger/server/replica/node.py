@@ -323,6 +323,7 @@ class Replica:
         bind(nodes.PROPOSE, self._forward_proposal)
         bind(nodes.REPORT_STRIPES, self._forward_report)
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
+        bind(nodes.CHECK_ANCHOR, self._feed.check_anchor)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
         bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)

@@ -87,6 +87,14 @@ class FeedService:
             position, entries, leader_name, term, self._checker.get_confirmed_check()
         )
 
+    async def check_anchor(self, request: nodes.AnchorRequest) -> nodes.AnchorReply:
+        if request.anchor:
+            await self._check_anchor(request.anchor)
+        forks = self._cluster.forks
+        is_verified = forks.is_verified()
+        is_accepted = is_verified and forks.is_accepted()
+        return nodes.AnchorReply(self._state.position, is_verified, is_accepted)
+
     async def get_snapshot(self, request: nodes.SnapshotRequest) -> nodes.SnapshotReply:
         await self._cluster.wait_until_serving()
         stored = decode((await self._checker.copy_snapshot(request)).data, StoredSnapshot)
