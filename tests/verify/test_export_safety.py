@@ -180,3 +180,12 @@ def test_hidden_downloads_of_another_program_are_kept(finished_run, tmp_path):
     with pytest.raises(ConfigurationError, match="is not empty"):
         finished_run.query_cluster(export_run, tmp_path)
     assert path.exists()
+
+
+def test_first_export_can_use_linked_updates(finished_run, tmp_path):
+    for name in ("export", "volume"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "export/updates").symlink_to(tmp_path / "volume")
+    finished_run.query_cluster(export_run, tmp_path / "export")
+    assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
+    assert any(tmp_path.glob("volume/*.bin"))

@@ -1,5 +1,9 @@
 """The public functions take keys and paths as strings too."""
 
+import inspect
+import re
+from pathlib import Path
+
 import pytest
 
 import roundledger
@@ -21,3 +25,11 @@ def test_keys_and_paths_may_be_strings(finished_run, tmp_path):
 def test_malformed_key_is_a_configuration_error(finished_run, owner_key):
     with pytest.raises(roundledger.ConfigurationError, match="64 hexadecimal digits"):
         roundledger.replay_export(finished_run.export, owner_key)
+
+
+@pytest.mark.parametrize("name", ["export_run", "replay_export"])
+def test_documented_parameters_exist(name):
+    page = (Path(__file__).parents[2] / "docs/python-api.md").read_text()
+    arguments = re.search(rf"\| `(?:await )?{name}\((.*?)\)`", page)[1].split(", ")
+    names = {item.removeprefix("connection.").partition("=")[0] for item in arguments}
+    assert names <= inspect.signature(getattr(roundledger, name)).parameters.keys()
