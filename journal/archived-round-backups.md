@@ -25,5 +25,7 @@ parameters it is at most 4.8 GB against 12 GB (calculated). `plan` states it, an
 Each member adds a round once more before it deletes it, and holds one more sum in memory meanwhile. After an upgrade, the members download the archived rounds to add them, at the scrubber's rate.
 
 **Still lost.** The same updates, if every member's disk was too short for the round's backup. Arbitrary fakes cannot be stored in less space.
+A later attempt removed the eviction. The expected failure in `test_known_issues.py` then passed, but real processes with short disks and a healthy archive opened no round in 120 s,
+against ten rounds in 11 s. That stop needs no fault, whereas the loss needs short disks, two missed fakes and a loss in the archive, so the attempt was undone.
 
 **Tests.** `tests/aggregator/test_backups.py`. `test_parities.py` now runs without backups, which would hide a broken parity.

@@ -41,6 +41,7 @@ decode proofs about its later rounds. Each header and pass there is 32 bytes lon
 exclusions. That header has no effect. The attempt was to let any two different headers conflict in a round that had opened by the revision. The next
 independent test then convicted an honest host: upgrade, exclude, return to the backup of 0.2.0, upgrade again, and upload a public header of the lost history.
 The attempt is undone. A header without a digest says nothing about its data, so a cheater's pair has the same bytes as such an honest one.
+A referee cannot tell them apart either, because the lost exclusions are unknown. The expected failure at first signed the accepted header with a digest, which 0.2.0 cannot do; that is corrected.
 
 **Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
 `tests/replica/test_signed_exclusions.py`, and the tests about exclusions and the revision in `tests/aggregator/test_evidence.py`.

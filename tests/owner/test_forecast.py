@@ -172,6 +172,20 @@ def test_plan_states_the_growth_of_backups_only_if_they_are_kept(tmp_path, keep_
     assert re.findall(r"(\S+ \w+) of backups per day", output) == expected
 
 
+@pytest.mark.parametrize(
+    ("setting", "round_count"),
+    [("", 8), ("keep_backups = false", 0), ("keep_backups = false\nretention_rounds = 2", 10)],
+)
+def test_plan_states_the_updates_that_a_rollback_keeps(tmp_path, setting, round_count):
+    text = f"[rounds]\nhistory_bound = 8\n[nodes.aggregator]\n{setting}\n"
+    (tmp_path / "run.toml").write_text(text)
+    report = run_json("plan", tmp_path, "--hosts", 24)
+    # Three copies of 24 updates replace those of a sum, which has the size of four.
+    expected_bytes = round_count * 3 * 20 * report["update_bytes"]
+    assert report["bytes_per_rollback"] == pytest.approx(expected_bytes, rel=0.02)
+    assert ("each rollback" in run_command("plan", tmp_path).stdout) == bool(round_count)
+
+
 def test_permanent_growth_includes_the_parities_of_an_archive():
     def count_round_bytes(archive):
         nodes = NodeSettings(aggregator=AggregatorSettings(archive=archive))

@@ -192,4 +192,9 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
         rows["with retention"] = (
             f"each copy of the fully re-executed updates stops at {format_bytes(retained_bytes)}"
         )
+    if rollback_bytes := forecast.bytes_per_rollback:
+        rows["each rollback"] = (
+            f"adds up to {format_bytes(rollback_bytes)} to the backups or to what retention keeps, "
+            "on all aggregators"
+        )
     return rows

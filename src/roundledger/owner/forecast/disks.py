@@ -26,6 +26,8 @@ class DiskForecast(Struct, frozen=True):
     retained_update_bytes: int | None
     # On all aggregators, if they have an archive. A short disk deletes the oldest backups.
     backup_bytes_per_day: int
+    # On all aggregators: the most updates that backups or retention then keep instead of sums.
+    bytes_per_rollback: int
 
 
 def forecast_disks(
@@ -79,6 +81,13 @@ def forecast_disks(
             return byte_count + stripe.weights_bytes
         return byte_count + host_count * stripe.record_bytes
 
+    def count_rollback_bytes(stripe: StripeSizes) -> int:
+        round_count = aggregator.keep_backups * rounds.history_bound
+        if aggregator.retention_rounds and not aggregator.archive:
+            # The conviction can also add advisories to the rounds that await their pruning.
+            round_count = rounds.history_bound + aggregator.retention_rounds
+        return round_count * max(0, host_count * stripe.record_bytes - stripe.weights_bytes)
+
     permanent_bytes = sum_by_machine(count_permanent_bytes)
     backup_bytes = sum_by_machine(
         lambda stripe: min(stripe.weights_bytes, host_count * stripe.payload_bytes)
@@ -91,4 +100,5 @@ def forecast_disks(
         aggregator.retention_rounds and aggregator.retention_rounds * round_bytes,
         aggregator.keep_backups
         * round(backup_bytes.total() * SECONDS_PER_DAY / rounds.round_seconds),
+        sum_by_machine(count_rollback_bytes).total(),
     )
