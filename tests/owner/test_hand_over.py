@@ -6,6 +6,7 @@ import re
 import shutil
 from contextlib import contextmanager
 from functools import partial
+from unittest import mock
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -23,15 +24,15 @@ from roundledger.owner.parent import ParentRun
 from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
-from roundledger.owner.takedowns import build_exclusion
+from roundledger.owner.takedowns import TakedownPlanner, build_exclusion
 from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
-from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.takedowns import ChunkRange
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.takedowns import ChunkRange, RoundReaders
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
 from roundledger.storage.local_files import read_file
@@ -604,3 +605,33 @@ def test_an_ancestor_on_a_slow_link_is_checked(old, new, tmp_path, monkeypatch):
     ancestry = asyncio.run(fetch_ancestry(Owner(new).run.manifest, AncestorSources()))
     assert (ancestry.has_advisory, result.returncode) == (True, 1)
     assert "excluded data" in result.stderr
+
+
+def test_a_refused_exclusion_refuses_no_continuation(old, new, tmp_path):
+    url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
+    run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
+    assert run_command("data", "exclude", old, "--bytes", f"0-{len(TEXT) - 1}").returncode == 1
+    options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--parent-directory", old)
+    run_json("init", new, *options, "--text", tmp_path / "text")
+
+
+def test_a_withdrawal_recommends_no_missing_or_withdrawn_round(old):
+    run_json("withdraw", old, 2, "--reason", "bad", "--recommend-round", 1)
+    for round_number, message in ((2, "is withdrawn"), (9999, "is not committed")):
+        options = ("--reason", "bad", "--recommend-round", round_number)
+        assert message in run_failing("withdraw", old, 1, *options)
+
+
+def test_a_saved_removal_is_refused_once_a_reader_cannot_be_replayed(old, tmp_path, monkeypatch):
+    readers = AsyncMock(return_value=[RoundReaders(1, (0,))])
+    monkeypatch.setattr(TakedownPlanner, "list_readers", readers)
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    run_json("data", "remove", old, "--output", tmp_path / "order")
+    lose_updates = mock.patch.object(
+        TakedownPlanner, "_probe_blocks", side_effect=NotFoundError("lost")
+    )
+    with lose_updates:
+        assert "neither the updates" in run_failing("submit", old, tmp_path / "order")
+    run_json("submit", old, tmp_path / "order")
+    with lose_updates:
+        run_json("submit", old, tmp_path / "order")

@@ -1,11 +1,16 @@
 """No command brings replaced keys back from a restored run directory."""
 
 import shutil
-from unittest.mock import Mock
+import time
+from unittest.mock import Mock, patch
 
 import pytest
 
-from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
+from roundledger.owner.credentials import (
+    read_key_generation,
+    read_peer_certificates,
+    rotate_node_keys,
+)
 from roundledger.owner.referees import create_referee, record_membership
 from roundledger.owner.signing import Owner
 from roundledger.server.membership import Membership
@@ -76,3 +81,21 @@ def test_rotation_admits_no_referee_whose_order_is_not_in_the_ledger(owners):
     rotate_node_keys(owner, "aggregator-0")
     assert sorted(list_accepted_names(owner)) == ["aggregator-0", "referee-0", "replica-0"]
     assert "referee-1" in list_accepted_names(owner, action)
+
+
+NO_SAVED_GENERATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing on that computer has the lost generation"
+)
+
+
+@pytest.mark.parametrize("is_same_computer", [True, pytest.param(False, marks=NO_SAVED_GENERATION)])
+def test_rotation_exceeds_a_lost_one_whose_clock_was_ahead(
+    owners, tmp_path, monkeypatch, is_same_computer
+):
+    original, restored = (owner.directory for owner in owners)
+    with patch("time.time_ns", return_value=time.time_ns() + 7200 * 10**9):
+        run_json("amend", "keys", original.path, "aggregator-0")
+    if not is_same_computer:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    run_json("amend", "keys", restored.path, "aggregator-0")
+    assert read_key_generation(restored) > read_key_generation(original)

@@ -128,7 +128,11 @@ def replace_node_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Replace the keys of a node whose directory leaked, and name the secrets that remain."""
-    from roundledger.owner.credentials import list_kept_secrets, rotate_node_keys
+    from roundledger.owner.credentials import (
+        list_kept_secrets,
+        read_key_generation,
+        rotate_node_keys,
+    )
     from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
@@ -136,7 +140,8 @@ def replace_node_keys(
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     prepare_signing(owner, output)
     with owner.lock_files():
-        actions = rotate_node_keys(owner, node)
+        actions, generation = rotate_node_keys(owner, node), read_key_generation(owner.directory)
+    owner.save_number("key-generation", generation)
     print_notes(*(f"Not replaced: {item}" for item in list_kept_secrets(node)))
     if actions and output:
         save_orders(owner, actions, output, f"{_KEY_STEPS} {_SUBMIT_STEP}", as_json)

@@ -148,8 +148,28 @@ def withdraw_rounds(
         raise ConfigurationError(f"the range {rounds!r} is empty")
     if recommend_round is not None and action.includes_round(RoundNumber(recommend_round)):
         raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
+    if recommend_round and not output:
+        _check_recommended_round(directory, recommend_round)
     confirm_action(f"Withdraw the rounds {match[0]}", is_confirmed)
     issue_order(directory, action, output, as_json)
+
+
+def _check_recommended_round(directory: Path, round_number: int) -> None:
+    """A notice stays in the certificates for good."""
+    from roundledger.client.reader import Reader
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.protocol.identifiers import RoundNumber
+
+    async def check_round(session: Session) -> None:
+        reader = Reader(session)
+        await reader.fetch_takedowns()  # Its read barrier makes the next two reads current.
+        if round_number > (await reader.fetch_status()).head_round:
+            raise ConfigurationError(f"--recommend-round {round_number} is not committed")
+        notices = (await reader.fetch_incidents()).withdrawals
+        if any(notice.includes_round(RoundNumber(round_number)) for notice in notices):
+            raise ConfigurationError(f"--recommend-round {round_number} is withdrawn")
+
+    query_cluster(RunDirectory(directory), check_round)
 
 
 def submit_order_file(
@@ -275,7 +295,7 @@ def save_orders(
     from roundledger.owner.signing import write_order_file
 
     orders = [owner.sign_order(action) for action in actions]
-    owner.save_order_number()
+    owner.save_number("order-number", orders[-1].body.sequence_number)
     write_order_file(output, orders, owner.directory.read_revocations())
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)

@@ -84,6 +84,7 @@ def exclude_data(
     from roundledger.owner.excluded_documents import save_documents
     from roundledger.owner.signing import Owner
     from roundledger.owner.takedowns import build_exclusion
+    from roundledger.protocol.replies import InvalidRequestError
 
     owner = Owner(directory)
     if not ranges:
@@ -99,7 +100,7 @@ def exclude_data(
         return planner.fingerprints
 
     fingerprints += _query_planner(directory, hash_ranges)
-    save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
+    new_paths = save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
     is_unconfirmed = any(item.body.action == action for item in owner.list_unconfirmed_orders())
     if (documents or not output) and not is_unconfirmed:
         new_ranges = _query_planner(directory, lambda planner: planner.select_new_ranges(ranges))
@@ -107,7 +108,12 @@ def exclude_data(
             print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
             return
         action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])
-    issue_order(directory, action, output, as_json)
+    try:
+        issue_order(directory, action, output, as_json)
+    except InvalidRequestError:  # A refusal is final, so no successor is checked for this data.
+        for path in new_paths:
+            path.unlink(missing_ok=True)
+        raise
 
 
 @app.command("remove")

@@ -92,8 +92,9 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     # A removed referee has no URL, but its certificate is still valid for its machine.
     if node_name in directory.read_urls().urls or node_name not in certificates:
         hosts[node_name] = _read_host(directory, node_name)
-    # A restored directory lacks the latest generation, so only the clock can exceed that.
-    generation = max(read_key_generation(directory) + 1, time.time_ns() // 1_000_000)
+    # A restored directory lacks the latest generation, and another computer has only its clock.
+    latest = max(read_key_generation(directory), owner.read_saved_number("key-generation"))
+    generation = max(latest + 1, time.time_ns() // 1_000_000)
     # It can also hold other nodes' keys that have leaked and been replaced since.
     issue_server_identities(directory, owner.create_authority(generation), hosts)
     issue_peer_identities(directory, {*certificates, node_name}, certificates, generation)

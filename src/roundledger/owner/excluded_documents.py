@@ -34,13 +34,17 @@ def save_documents(
     ranges: Sequence[ChunkRange],
     fingerprints: Sequence[Fingerprint],
     byte_ranges: Sequence[range],
-) -> None:
-    bounds = [(item.start, item.stop) for item in byte_ranges]
+) -> list[Path]:
+    """Return the files that did not exist before."""
+    bounds, new_paths = [(item.start, item.stop) for item in byte_ranges], []
     for start in range(0, max(len(fingerprints), len(bounds)), FINGERPRINTS_PER_FILE):
         part = slice(start, start + FINGERPRINTS_PER_FILE)
         record = _Documents(ranges, fingerprints[part], bounds[part])
         name = hash_values("documents", record).hex()[:16]
-        write_record_file(directory / f"excluded-{name}.bin", _FILE_KIND, record)
+        if not (path := directory / f"excluded-{name}.bin").exists():
+            new_paths.append(path)
+        write_record_file(path, _FILE_KIND, record)
+    return new_paths
 
 
 def _iterate_records(directory: Path) -> Iterator[_Documents]:

@@ -6,6 +6,7 @@ import unicodedata
 from collections.abc import Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec.structs import fields
@@ -60,6 +61,7 @@ MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
 _COUNTERS_FILE = "counters.bin"
 _ORIGINAL_NUMBERS_FILE = "original-numbers.bin"
+_NumberKind = Literal["order-number", "key-generation"]
 _SecretAction = ReplaceReplicaKey | ReplaceBeacon
 
 
@@ -125,8 +127,7 @@ class Owner:
         if self.key.public_key != self.run.manifest.owner_key:
             raise ConfigurationError(f"{key_path} is not the key that signed this run's manifest")
         state_home, name = find_state_home(), f"{self.run.run_id.hex()[:16]}.invite-count"
-        self._external_count_path = count_path = state_home / name if state_home else None
-        self._external_number_path = count_path.with_suffix(".order-number") if count_path else None
+        self._external_count_path = state_home / name if state_home else None
 
     def create_invitations(
         self,
@@ -247,11 +248,18 @@ class Owner:
             with suppress(RoundledgerError, OSError), self.lock_files():
                 write_record_file(path, "invite-count", _InviteCount(self.count_invites()))
 
-    def save_order_number(self) -> None:
-        """Do the same for the last order number, which can be ahead of the clock."""
-        if path := self._external_number_path:
+    def save_number(self, kind: _NumberKind, number: int) -> None:
+        """Do the same for a number from the clock, which may have been ahead."""
+        if path := self._external_count_path:
             with suppress(RoundledgerError, OSError), self.lock_files():
-                write_record_file(path, "order-number", self._read_counters().order_count)
+                number = max(number, self.read_saved_number(kind))
+                write_record_file(path.with_suffix(f".{kind}"), kind, number)
+
+    def read_saved_number(self, kind: _NumberKind) -> int:
+        if path := self._external_count_path:
+            with suppress(RoundledgerError):
+                return read_record_file(path.with_suffix(f".{kind}"), kind, int)
+        return 0
 
     def create_authority(self, generation: int) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed, generation)
@@ -294,10 +302,7 @@ class Owner:
         stored = read_record_file(self._counters_path, "counters", _Counters)
         paths = filter(None, (self.directory.invite_count_path, self._external_count_path))
         counts = (_read_invite_count(path).invite_count for path in paths)
-        order_count = stored.order_count
-        if path := self._external_number_path:
-            with suppress(RoundledgerError):
-                order_count = max(order_count, read_record_file(path, "order-number", int))
+        order_count = max(stored.order_count, self.read_saved_number("order-number"))
         return _Counters(max(stored.invite_count, *counts), order_count)
 
     def _is_invite_count_original(self) -> bool:

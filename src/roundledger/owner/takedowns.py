@@ -238,12 +238,15 @@ class TakedownPlanner:
     async def check_readers(self, removal: RemoveData) -> None:
         """Replicas take the list on trust, and after a restore it can be of the lost history."""
         listed = {item.round_number: item.host_indexes for item in removal.readers}
+        is_applied = (await self._reader.fetch_takedowns()).removed == removal.chunks
         for item in await self.list_readers(removal.chunks.ranges):
             if set(item.host_indexes).difference(listed.get(item.round_number, ())):
                 raise ConfigurationError(
                     f"round {item.round_number} read the data, which the removal does not list; "
                     "repeat `roundledger data remove`"
                 )
+            if not is_applied:  # The updates can have been lost since the order was signed.
+                await self._require_stored_updates(RoundNumber(item.round_number))
 
     async def build_removal(self) -> RemoveData:
         """Raise unless every round that read an excluded chunk is final and can be replayed.
