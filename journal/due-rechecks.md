@@ -16,6 +16,10 @@ its earliest round. During the recount after a conviction that is round 1, becau
 Reading that check showed the opposite mistake too. A recheck that is logged just after a removal of its data stays in the state, and refused every
 later removal. It no longer counts.
 
+Another model's reading found two more cases that a removal overtook, and scripted ledgers reproduced both (`tests/audits/test_removals.py`). A dispute about a convicted
+key's abandoned header can outlive its round's finality, [under an earlier leader](dispute-of-abandoned-work.md), and the removal does not list that slot, so no referee could have settled it. A plug-in's
+equivocation would have convicted without its trial. Replicas cannot tell what such a slot read, so they now wait for each one from before the exclusion.
+
 **Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, up to the round in question, and so need a working referee.
 
 **Tests.** `tests/replica/test_due_rechecks.py`, and `test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one` in `tests/ledger/test_takedowns.py`.

@@ -2,7 +2,7 @@
 
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.ledger.takedowns import check_pending_rechecks
+from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import orders
 from roundledger.protocol.signatures import Signed
 
@@ -61,6 +61,7 @@ def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> N
     check_order(state, signed_order)
     if isinstance(action, orders.RemoveData):
         check_pending_rechecks(state, action)
+        check_unlisted_cases(state)
 
 
 def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:

@@ -68,10 +68,22 @@ def check_pending_rechecks(
     slots = {*due_slots, *((slot.round_number, slot.host_index) for slot in executable)}
     for readers in action.readers:
         if any((readers.round_number, index) in slots for index in readers.host_indexes):
-            raise RejectedCommandError(
-                f"the referee needs the data to re-execute a contribution to round "
-                f"{readers.round_number}; try again later"
-            )
+            raise _build_referee_error(readers.round_number)
+
+
+def check_unlisted_cases(state: LedgerState) -> None:
+    """A removal lists no abandoned or unfilled slot. This is no rule of the transition either."""
+    headers = [dispute.header for dispute in state.disputes if not dispute.is_final]
+    for header in (*headers, *(proof.first.body for proof in state.suspicions)):
+        if header.slot.round_number < state.exclusions[-1].first_round:
+            raise _build_referee_error(header.slot.round_number)
+
+
+def _build_referee_error(round_number: int) -> RejectedCommandError:
+    return RejectedCommandError(
+        f"the referee needs the data to re-execute a contribution to round {round_number}; "
+        "try again later"
+    )
 
 
 def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> bool:
