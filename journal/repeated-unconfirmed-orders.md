@@ -9,6 +9,9 @@
 
 If the owner's own later order has undone it, as in `pause`, `resume`, `pause`, the command still signs a new one: that is no retry.
 
+A later independent test found that a repeated `submit --sign-again` kept its unconfirmed order, so that the next `amend add-referee` added nobody. It now deletes
+that file (`test_repeated_signing_leaves_no_unconfirmed_order`).
+
 **Cost.** One more ledger entry per repeated command.
 
 **Tests.** `test_repeated_command_supersedes_earlier_files_as_a_new_one_does` and `test_repeated_command_applies_again_only_what_the_owner_has_undone` in `tests/cli/test_order_outcomes.py`.

@@ -306,3 +306,27 @@ def test_repeated_command_applies_again_only_what_the_owner_has_undone(path):
         assert list_orders(path) == applied
         run_json("resume", path)
     assert len(list_actions(path, orders.Resume)) == 3
+
+
+def test_beacon_is_skipped_only_for_one_that_is_known_to_be_newer(tmp_path):
+    path = create_small_run(tmp_path / "run", replica_count=3).directory.path
+    for index, name in enumerate("abc"):
+        run_json("amend", "keys", path, f"replica-{index}", "--output", tmp_path / name)
+    shutil.copytree(path / "owner", tmp_path / "backup")
+    with start_cluster(path):
+        run_json("pause", path)
+        run_json("submit", path, tmp_path / "b", "--sign-again")
+        assert "not needed" in run_command("submit", path, tmp_path / "a", "--sign-again").stderr
+        (path / "owner/original-numbers.bin").unlink()
+        assert "may be newer" in run_failing("submit", path, tmp_path / "c", "--sign-again")
+        shutil.copytree(tmp_path / "backup", path / "owner", dirs_exist_ok=True)
+        run_json("submit", path, tmp_path / "c", "--sign-again")
+        assert len(list_actions(path, orders.ReplaceBeacon)) == 2
+
+
+def test_repeated_signing_leaves_no_unconfirmed_order(path, tmp_path):
+    run_json("amend", "add-referee", path, "--output", tmp_path / "order")
+    run_with_lost_replies("submit", path, tmp_path / "order", "--sign-again")
+    run_json("submit", path, tmp_path / "order", "--sign-again")
+    run_json("amend", "add-referee", path)
+    assert len(list_actions(path, orders.AddReferee)) == 2

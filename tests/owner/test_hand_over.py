@@ -584,6 +584,9 @@ def test_successor_gets_the_secret_key_file_of_the_archive(old, new, tmp_path):
     (node.path / name).write_text("secret")
     run_json("hand-over", old, new)
     assert read_file(new / "nodes/aggregator-0" / name, 100, is_secret=True) == b"secret"
+    run_json("hand-over", old, other := tmp_path / "other", "--draft")
+    edit_run_file(other, access_key_id='"other"')
+    assert f"aggregator-0 needs {name}" in run_command("hand-over", old, other).stderr
 
 
 def test_an_ancestor_on_a_slow_link_is_checked(old, new, tmp_path, monkeypatch):

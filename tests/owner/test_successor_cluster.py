@@ -1,6 +1,7 @@
 """A successor's servers start as the old run's are."""
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.owner.handover import build_successor_settings
 from roundledger.owner.placement import plan_placement
@@ -33,3 +34,11 @@ def test_draft_ignores_the_edits_that_the_old_run_ignores(tmp_path, cluster, edi
     expected = describe_draft()
     edit_run_file(tmp_path, **edits)
     assert describe_draft() == expected
+
+
+def test_draft_keeps_the_referees_and_the_machines_without_a_replica(tmp_path):
+    owner = create_small_run(tmp_path, machines=(*MACHINES, "d.invalid"), copy_count=4)
+    edit_run_file(tmp_path, machines='["a.invalid", "b.invalid"]', referee_count=1)
+    settings = apply_deployment(build_successor_settings(owner), owner.directory, [])
+    urls = plan_placement(replace(settings.cluster, first_port=7400), 1).build_urls()
+    assert urls == owner.directory.read_urls().urls

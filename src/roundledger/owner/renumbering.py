@@ -60,13 +60,12 @@ def _find_replacement(
 
 
 def _check_known_age(owner: Owner, order: Signed[Order], replacement: Signed[Order]) -> None:
-    """Between restored counters and an order that they lack, only the clocks decide."""
-    numbers = owner.read_original_numbers()
-    if numbers.get(order.body.action) == 0 and replacement.body.action not in numbers:
+    """The ledger's number misleads if that order was signed again, or under a wrong clock."""
+    if not owner.read_original_numbers().get(replacement.body.action):
         raise ConfigurationError(
-            f"order {describe_order(order)} was signed with a copy of owner/, and the secret of "
-            f"order {describe_order(replacement)} may be newer; nothing was submitted. To replace "
-            "that secret, repeat `roundledger amend`"
+            f"owner/ has no record of order {describe_order(replacement)}, whose secret may be "
+            f"newer or older than that of order {describe_order(order)}; nothing was submitted. "
+            "To replace it, repeat `roundledger amend`"
         )
 
 
@@ -89,13 +88,15 @@ async def sign_orders_again(
         action = order.body.action
         equal_orders = [item for item in applied if item.body.action == action]
         if replacement := _find_replacement(owner, order.body, applied):
-            _check_known_age(owner, order, replacement)
+            if not (equal_orders or isinstance(action, AddReferee)):
+                _check_known_age(owner, order, replacement)
             cause = f"{describe_order(order)} is replaced by order {describe_order(replacement)}"
             # A rotation's key is still needed when a later order has replaced only its beacon.
             if not isinstance(action, ReplaceBeacon) or len(orders) == 1:
                 raise ConfigurationError(f"order {cause} for good; nothing was submitted")
             result.notes.append(f"Order {cause}, and is not needed.")
         elif equal_orders and await confirm_order(session, equal_orders[-1]):
+            owner.delete_unconfirmed_order(action)
             result.orders.append(equal_orders[-1])
         else:
             if isinstance(action, AddReferee):

@@ -184,19 +184,16 @@ class Owner:
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
         sequence_number = self._advance_counters(signs_order=True).order_count
-        if isinstance(action, _SecretAction) and (original_number or self.may_be_restored()):
+        if isinstance(action, _SecretAction):
             with self.lock_files():
                 numbers = self.read_original_numbers()
                 self._write_original_numbers(
-                    numbers | {action: numbers.get(action) or original_number or 0}
+                    numbers | {action: numbers.get(action) or original_number or sequence_number}
                 )
         return authorize_order(self.key, self.run.run_id, Order(sequence_number, action))
 
     def read_original_numbers(self) -> dict[Action, int]:
-        """Return the first numbers of the secrets that were signed again, which tell their age.
-
-        0 marks a secret that was signed only once, with counters that may have been restored.
-        """
+        """Return the first number of each signed secret, which tells its age. 0 is unknown."""
         path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
         if not path.exists():
             return {}

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from roundledger.network.tls import select_valid_urls
+from roundledger.network.tls import parse_address, select_valid_urls
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import LOOPBACK_HOST, normalize_host, plan_placement
 from roundledger.owner.referees import apply_membership
@@ -17,7 +17,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.config import NodeConfig, NodeSettings
+from roundledger.server.config import NodeConfig, NodeDirectory, NodeSettings
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
 
@@ -35,10 +35,12 @@ def apply_deployment(
         replica_count=len(manifest.replica_keys),
         own_certificates=directory.read_urls().own_certificates,
     )
+    peers = {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
+    cluster = _apply_hosts(cluster, hosts, peers, has_referee_orders)
     return replace(
         settings,
         name=manifest.name,
-        cluster=_apply_groups(_apply_hosts(cluster, hosts, has_referee_orders), manifest),
+        cluster=_apply_referee_count(_apply_groups(cluster, manifest), manifest, hosts),
         nodes=_apply_node_settings(settings.nodes, configs),
     )
 
@@ -48,12 +50,15 @@ def copy_archive_secrets(old: RunDirectory, new: RunDirectory, settings: NodeSet
     if (archive := settings.aggregator.archive) is None:
         return []
     notes, file_name = [], archive.secret_key_file
+    access_key = archive.endpoint_url, archive.access_key_id
     for name in NodeRole.AGGREGATOR.select_names(new.read_urls().urls):
         target = (new.nodes_path / name / file_name).resolve()
         nodes = (old.nodes_path / name, *sorted(old.nodes_path.glob("aggregator-*")))
         for node in nodes if target.is_relative_to(new.path.resolve()) else ():
             with suppress(ConfigurationError):
-                if not target.exists():
+                own = NodeDirectory(node).read_config().settings.aggregator.archive
+                is_same_key = own and (own.endpoint_url, own.access_key_id) == access_key
+                if is_same_key and not target.exists():
                     secret = read_file(node / file_name, MAX_RECORD_FILE_BYTES)
                     write_file(target, secret, is_secret=True)
         if not (Path(file_name).is_absolute() or target.exists()):
@@ -70,14 +75,27 @@ def _apply_groups(cluster: ClusterSettings, manifest: Manifest) -> ClusterSettin
     return replace(cluster, aggregator_count=1 + max(map(max, groups)), copy_count=len(groups[0]))
 
 
+def _apply_referee_count(
+    cluster: ClusterSettings, manifest: Manifest, hosts: dict[str, str]
+) -> ClusterSettings:
+    count = len(NodeRole.REFEREE.select_names(hosts))
+    with suppress(ConfigurationError):
+        planned = plan_placement(cluster, len(manifest.stripe_groups)).build_urls()
+        if len(NodeRole.REFEREE.select_names(planned)) == count:
+            return cluster
+    return replace(cluster, referee_count=count or None)
+
+
 def _apply_hosts(
-    cluster: ClusterSettings, hosts: dict[str, str], has_referee_orders: bool
+    cluster: ClusterSettings, hosts: dict[str, str], peer_hosts: set[str], has_referee_orders: bool
 ) -> ClusterSettings:
     replicas, aggregators = (
         [hosts[name] for name in map(role.format_name, range(len(hosts))) if name in hosts]
         for role in (NodeRole.REPLICA, NodeRole.AGGREGATOR)
     )
     used = replicas + aggregators[len(replicas) : len(cluster.machines)]
+    # A further host that is no peer is a cache.
+    used += [host for host in aggregators[len(used) :] if host in peer_hosts]
     machines = tuple(dict.fromkeys((*used, *cluster.machines[len(used) :])))
     if machines == (LOOPBACK_HOST,) and not cluster.machines:
         machines = ()
