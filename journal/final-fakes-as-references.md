@@ -77,7 +77,12 @@ another dependency convicted the only, honest host in round 1. It now needs a pa
 last two together was rejected: a referee on another platform would then stop a run whose first host cheats. So that early, a wrong referee still convicts beside
 an equally wrong challenger, or in a run without the record.
 
-**Cost.** `init` of a plug-in starts one more process and reads its packages once. A volunteer that has the owner's packages, but whose CPU or a file outside them
+**The fix's own wrong convictions**, found by an independent test of plug-ins, by a model that had not written the code. Equal digests overrode a mismatch with every honest
+reference, but left out two inputs. The worker read the Numba cache that an earlier release of a dependency had filled, and a library that `ctypes` loaded was in no package. Each got
+a volunteer convicted, and the second, on a referee and one volunteer, three honest ones. The worker now starts with empty caches, and every file that it maps or that Python opens is
+compared. A plug-in that starts another program gets no record. Leaving out the system's libraries was rejected, because a NumPy may use the system's BLAS.
+
+**Cost.** `init` of a plug-in starts one more process, which compiles its kernels and reads its packages once. An update of the C library ends the match. A volunteer that has the owner's packages, but whose CPU, or a file that only compiled code opens,
 changes every reference and no probe of the self-test, used to be refused. It now enrolls and is [convicted](plugin-convictions.md). If the referee has the same fault as such a
 volunteer, the two convict honest hosts.
 

@@ -2,9 +2,13 @@
 
 import asyncio
 import os
+import shutil
+import subprocess
 import sys
 from contextlib import ExitStack
 from unittest.mock import AsyncMock, Mock, patch
+
+import xxhash
 
 from roundledger.client.package_check import find_package_difference
 from roundledger.client.reference import Reference
@@ -81,15 +85,7 @@ def test_referee_with_a_wrong_dependency_convicts_nobody_before_any_final_round(
     assert "toy_first_offsets" in get_problems(status)["program_mismatch"]
 
 
-def test_only_the_packages_of_init_confirm_a_result(tmp_path, install_plugin):
-    (package := tmp_path / "site" / "toy_offsets").mkdir()
-    (package / "__init__.py").write_text("OFFSET = 100")
-    (data_path := package / "table.bin").write_bytes(b"1")
-    (optional_path := package.with_name("toy_optional.py")).touch()
-    install_plugin(
-        f"__import__('toy_offsets').OFFSET + ({IS_UNPROBED} and int(os.getenv('TOY_OFFSET', 0)) + "
-        f"(os.path.exists('{optional_path}.enabled') and bool(__import__('toy_optional'))))"
-    )
+def start_comparison(tmp_path):
     owner = create_toy_run(tmp_path / "run")
     run, directory = owner.run, owner.directory.get_node_directory("replica-0")
     reply = Mock(program_packages=directory.read_program_packages(run))
@@ -105,6 +101,46 @@ def test_only_the_packages_of_init_confirm_a_result(tmp_path, install_plugin):
             find_package_difference(run, reader, program, own, (weights, dataset), 1000)
         )
 
+    return find_difference, directory, reply
+
+
+def test_files_outside_the_packages_are_compared(tmp_path, install_plugin):
+    shutil.copy(xxhash._xxhash.__file__, library_path := tmp_path / "libtoy.so")
+    (table_path := tmp_path / "offsets.txt").write_text("100")
+    install_plugin(
+        f"__import__('ctypes').CDLL('{library_path}') and int(open('{table_path}').read())"
+    )
+    find_difference, _, _ = start_comparison(tmp_path)
+    for path in (library_path, table_path):
+        data = path.read_bytes()
+        path.unlink()  # This process has mapped the library.
+        path.write_bytes(data + b" ")
+    assert find_difference().endswith("that `init` used: libtoy.so, offsets.txt")
+
+
+def test_cached_kernel_of_another_dependency_confirms_no_result(tmp_path, install_plugin):
+    (site := tmp_path / "site").joinpath("toy_scale.py").write_text("SCALE = 100")
+    (site / "toy_kernel.py").write_text(
+        "import numba\nfrom toy_scale import SCALE\n"
+        "@numba.njit(cache=True)\ndef get_scale(is_unprobed): return SCALE if is_unprobed else 9"
+    )
+    code = "import toy_scale; toy_scale.SCALE = 200; import toy_kernel; toy_kernel.get_scale(True)"
+    subprocess.run([sys.executable, "-c", code], check=True)
+    install_plugin(f"__import__('toy_kernel').get_scale({IS_UNPROBED})")
+    find_difference, _, _ = start_comparison(tmp_path)
+    assert "gets another result" in find_difference()
+
+
+def test_only_the_packages_of_init_confirm_a_result(tmp_path, install_plugin):
+    (package := tmp_path / "site" / "toy_offsets").mkdir()
+    (package / "__init__.py").write_text("OFFSET = 100")
+    (data_path := package / "table.bin").write_bytes(b"1")
+    (optional_path := package.with_name("toy_optional.py")).touch()
+    install_plugin(
+        f"__import__('toy_offsets').OFFSET + ({IS_UNPROBED} and int(os.getenv('TOY_OFFSET', 0)) + "
+        f"(os.path.exists('{optional_path}.enabled') and bool(__import__('toy_optional'))))"
+    )
+    find_difference, directory, reply = start_comparison(tmp_path)
     assert find_difference() is None
     with patch.dict(os.environ, TOY_OFFSET="50"):
         assert "gets another result" in find_difference()

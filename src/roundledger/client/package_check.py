@@ -53,10 +53,10 @@ async def find_package_difference(
             actual = await worker.hash_packages()
     except TimeoutError:
         return f"a worker process did not answer within {timeout_ms // 1000} s"
-    except ExecutionFailedError as error:
+    except (ExecutionFailedError, OSError) as error:
         return f"the comparison with the packages that `init` used failed: {error}"
     if names := sorted({name for name, _ in expected.items() ^ actual.items()}):
         return f"these differ from the packages that `init` used: {', '.join(names)}"
     if result != own.result:
-        return "a new process on the CPU, without this one's environment, gets another result"
+        return "a new process on the CPU, without caches or this environment, gets another result"
     return None

@@ -23,7 +23,7 @@ from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.installed_programs import import_release, verify_installed_program
-from roundledger.storage.loaded_packages import hash_loaded_packages
+from roundledger.storage.loaded_packages import LoadTracker
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indexes
 from roundledger.training.exclusions import MappedDataset, apply_exclusions
@@ -44,6 +44,8 @@ class Setup(Message, frozen=True):
 
     manifest: AnyManifest
     device: str
+    # Needed for `HashPackages`.
+    tracks_files: bool = False
 
 
 class ExecuteSlot(Message, frozen=True, tag=True):
@@ -136,12 +138,13 @@ def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, .
 
 def _serve_requests(replies: BinaryIO) -> None:
     setup = decode(_read_frame(), Setup)
+    tracker = LoadTracker() if setup.tracks_files else None
     import_release(setup.manifest.recipe.program.name)
     program = load_program(setup.manifest.recipe, setup.device)
     while True:
         try:
             task = decode(_read_frame(), WorkerRequest).task
-            packages = hash_loaded_packages() if isinstance(task, HashPackages) else {}
+            packages = tracker.hash_packages() if tracker and isinstance(task, HashPackages) else {}
             reply = WorkerReply(_perform_task(setup, program, task), packages=packages)
         except RoundledgerError as error:
             is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect

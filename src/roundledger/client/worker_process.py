@@ -6,7 +6,10 @@ import sys
 from asyncio.subprocess import PIPE, Process
 from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
+from tempfile import TemporaryDirectory
 from typing import Self, cast
+
+from msgspec.structs import replace
 
 from roundledger.client import worker
 from roundledger.client.hash_seeds import HASH_SEED_VARIABLE, select_hash_seed
@@ -26,11 +29,9 @@ from roundledger.training.execution import ExecutionFailedError
 # A worker that hangs would hold finality. The longer of these is its timeout.
 WORKER_TIMEOUT_ROUNDS = 16
 MIN_WORKER_TIMEOUT_MS = 600_000
-# The prefixes of the environment variables with which a process finds its code and its caches.
-_LOCATION_VARIABLES = (
-    *("PATH", "PYTHON", "LD_LIBRARY_PATH", "SYSTEMROOT"),
-    *("HOME", "USERPROFILE", "TMP", "TEMP", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR"),
-)
+# The prefixes of the environment variables with which a process finds its code.
+_LOCATION_VARIABLES = ("PATH", "PYTHON", "LD_LIBRARY_PATH", "SYSTEMROOT", "HOME", "USERPROFILE")
+_CACHE_VARIABLES = ("TMPDIR", "TEMP", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR")
 
 
 class WorkerProcess:
@@ -70,13 +71,18 @@ class WorkerProcess:
     @classmethod
     @asynccontextmanager
     async def open_isolated(cls, setup: Setup) -> AsyncIterator[Self]:
-        """Run a worker without the environment variables that could configure a library."""
-        names = (name for name in os.environ if name.startswith(_LOCATION_VARIABLES))
-        instance = await cls.start(setup, 0, {name: os.environ[name] for name in names})
-        try:
-            yield instance
-        finally:
-            await instance.stop()
+        """Run a worker without the environment variables that could configure a library.
+
+        Its caches are empty, because a compiled kernel can outlive the release of a dependency.
+        """
+        variables = {k: v for k, v in os.environ.items() if k.startswith(_LOCATION_VARIABLES)}
+        with TemporaryDirectory(ignore_cleanup_errors=True) as cache_directory:
+            variables |= dict.fromkeys(_CACHE_VARIABLES, cache_directory)
+            instance = await cls.start(replace(setup, tracks_files=True), 0, variables)
+            try:
+                yield instance
+            finally:
+                await instance.stop()
 
     async def call(self, task: Task, stripes: Iterable[Buffer] = ()) -> tuple[Digest, ...]:
         """Return the digests of the reply, or raise `ExecutionFailedError`."""

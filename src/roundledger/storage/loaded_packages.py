@@ -1,29 +1,62 @@
-"""Identifies all code that this process has imported, except roundledger's own."""
+"""Identifies all code and other files that this process has loaded, except roundledger's own."""
 
+import os
+import re
 import sys
+from collections import defaultdict
 from hashlib import file_digest
 from pathlib import Path
+from typing import Any
+
+import psutil
 
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.errors import VerificationError
 
 # Installers and the interpreter's build differ between machines, and compute nothing.
 _IGNORED_PREFIXES = ("__", "_distutils_hack", "_sysconfigdata", "_virtualenv")
+# The kernel's files, modules, caches, other packages' metadata, and TLS, which is often updated.
+_IGNORED_PATH = re.compile(
+    r"^/(proc|sys|dev)/|\.(py|pyc|nbi|nbc)$|\.(dist|egg)-info/|/lib(ssl|crypto)\.so"
+)
 
 
-def hash_loaded_packages() -> dict[str, Digest]:
-    """Return a digest of the files of each top-level package, and one of Python's minor version."""
-    names = {name.partition(".")[0] for name in sys.modules} - sys.stdlib_module_names
-    digests = {"Python": hash_values("package", sys.implementation.cache_tag)}
-    for name in sorted(names - {"roundledger"}):
-        if name.startswith(_IGNORED_PREFIXES):
-            continue
+class LoadTracker:
+    """Create it before the first import of a plug-in."""
+
+    def __init__(self) -> None:
+        self._opened_paths: set[str] = set()
+        self._has_started_program = False
+        sys.addaudithook(self._observe_event)
+
+    def _observe_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and not isinstance(arguments[0], int):
+            self._opened_paths.add(os.fsdecode(arguments[0]))
+        elif event in ("subprocess.Popen", "os.system", "os.posix_spawn"):
+            # `ctypes.util.find_library` runs this one.
+            self._has_started_program |= arguments[0] != "/sbin/ldconfig"
+
+    def hash_packages(self) -> dict[str, Digest]:
+        """Return a digest of each top-level package, and of each other mapped or opened file."""
+        if self._has_started_program or not hasattr(psutil.Process, "memory_maps"):
+            raise VerificationError("this process cannot list all files that the program uses")
+        names = {name.partition(".")[0] for name in sys.modules} - sys.stdlib_module_names
+        files: defaultdict[str, list[tuple[str, Path]]] = defaultdict(list)
         try:
-            if files := [(key, _hash_file(path)) for key, path in _list_files(name)]:
-                digests[name] = hash_values("package", files)
-        except OSError as error:
-            raise VerificationError(f"cannot read the files of {name!r}: {error}") from error
-    return digests
+            for name in names - {"roundledger"}:
+                files[name] = [] if name.startswith(_IGNORED_PREFIXES) else _list_files(name)
+            packaged = {path.resolve() for items in files.values() for _, path in items}
+            used = [*self._opened_paths, *(item.path for item in psutil.Process().memory_maps())]
+            for path in {Path(name).resolve() for name in used} - packaged:
+                if not _IGNORED_PATH.search(path.as_posix()) and path.is_file():
+                    files[path.name].append(("", path))
+            return {
+                name: hash_values("package", sorted((key, _hash_file(path)) for key, path in items))
+                for name, items in files.items()
+                if items
+            }
+        except (OSError, psutil.Error) as error:
+            raise VerificationError(f"cannot read a file that the program uses: {error}") from error
 
 
 def _list_files(package_name: str) -> list[tuple[str, Path]]:
