@@ -8,7 +8,7 @@ from playwright.async_api import async_playwright, expect
 
 from roundledger.harness.behaviors import Equivocate
 from roundledger.owner.requests import issue_orders
-from roundledger.protocol.orders import Pardon, Withdraw
+from roundledger.protocol.orders import AmendTiming, Pardon, Withdraw
 from tests.cluster.support import start_test_run
 from tests.integration.test_dashboard import get_rows, get_section
 
@@ -34,6 +34,21 @@ async def check_withdrawal(page, url, test_run):
     await issue_orders(test_run.owner, [Withdraw(ROUND_COUNT, None, "reason", None, None)])
     await page.goto(f"{url}/#/")
     await expect(get_section(page, "Latest checkpoint")).to_contain_text("owner has withdrawn it")
+
+
+async def check_amended_timing(page, url, test_run):
+    async def add_wait(route):
+        response = await route.fetch()
+        wait = {"code": "audits", "message": "two audits", "duration_ms": 60_000, "causes": []}
+        reply = await response.json() | {"finality_waiting_for": wait}
+        await route.fulfill(response=response, json=reply)
+
+    await issue_orders(test_run.owner, [AmendTiming(*[600_000] * 5)])
+    await page.route("**/v1/status*", add_wait)
+    await page.goto(f"{url}/#/")
+    await expect(get_section(page, "Progress")).to_contain_text("two audits")
+    await expect(get_section(page, "Progress")).not_to_contain_text("Finality, waiting for")
+    await page.unroute_all(behavior="ignoreErrors")
 
 
 async def check_missing_pages(page, url, test_run):
@@ -98,7 +113,14 @@ async def browse_run(path, check_pages):
 
 @pytest.mark.parametrize(
     "check_pages",
-    [check_pardon, check_withdrawal, check_missing_pages, check_earlier_rounds, check_table_in_use],
+    [
+        check_pardon,
+        check_withdrawal,
+        check_amended_timing,
+        check_missing_pages,
+        check_earlier_rounds,
+        check_table_in_use,
+    ],
 )
 def test_dashboard_is_true_after_incidents(tmp_path, check_pages):
     asyncio.run(browse_run(tmp_path / "run", check_pages))

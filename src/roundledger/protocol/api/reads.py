@@ -106,6 +106,8 @@ class Status(Reply, frozen=True):
     problems: tuple[Problem, ...] = ()
     # What the audit policy in force lets through.
     audit_assurance: str = ""
+    # The round length in force, which an order can change.
+    round_ms: Unsigned | None = None
 
 
 class RoundSummary(Message, frozen=True):

@@ -24,9 +24,9 @@ const SCHEDULED_CODES = new Set(["deadline", "window", "last_round"]);
 const MAX_ROUTINE_WAIT_ROUNDS = 3;
 const MIN_DELAY_MS = 5000;
 
-function isDelayed(blocker, policy) {
+function isDelayed(blocker, roundMs) {
   if (!blocker || SCHEDULED_CODES.has(blocker.code)) return false;
-  const limitMs = Math.max(MIN_DELAY_MS, MAX_ROUTINE_WAIT_ROUNDS * policy.round_ms);
+  const limitMs = Math.max(MIN_DELAY_MS, MAX_ROUTINE_WAIT_ROUNDS * roundMs);
   return !ROUTINE_CODES.has(blocker.code) || blocker.duration_ms > limitMs;
 }
 
@@ -54,8 +54,8 @@ export function createWarningSection(status) {
   return warnings.length > 0 && createSection("Warnings", {}, warnings);
 }
 
-function createWait(label, blocker, policy) {
-  if (!isDelayed(blocker, policy)) {
+function createWait(label, blocker, roundMs) {
+  if (!isDelayed(blocker, roundMs)) {
     return createReason("active", label, blocker?.message ?? "not waiting");
   }
   const duration = formatDuration(blocker.duration_ms);
@@ -74,8 +74,8 @@ export function createProgressSection(status, policy) {
   return createSection(
     "Progress",
     { width: "one-third", aside: status.is_run_complete && createNote("The run is complete.") },
-    createWait("Current round", status.waiting_for, policy),
-    createWait("Finality", status.finality_waiting_for, policy),
+    createWait("Current round", status.waiting_for, status.round_ms),
+    createWait("Finality", status.finality_waiting_for, status.round_ms),
     createBoundMeter("Audit backlog bound", status.backlog_round_count, policy.backlog_bound),
     createBoundMeter("History bound", status.non_final_round_count, policy.history_bound),
   );

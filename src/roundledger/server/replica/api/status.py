@@ -109,6 +109,7 @@ class StatusService:
             online_auditor_count=len(online_auditors) if presence.is_known else None,
             problems=self._list_run_problems(nodes),
             audit_assurance=describe_assurance(state.audits.policy),
+            round_ms=state.policy.round_ms,
         )
 
     def _get_log_status(self) -> LogStatus:
