@@ -1,12 +1,13 @@
 import asyncio
 from random import Random
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from roundledger.client import responder
 from roundledger.client.exclusions import KnownExclusions
+from roundledger.client.host import Host
 from roundledger.client.session import Session
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.replies import Position, UnavailableError
@@ -83,6 +84,35 @@ def test_nothing_is_computed_while_the_only_two_live_replicas_differ(wrong_list)
         fetch_exclusions(known, session)
     lists_by_name[NAMES[0]] = EXCLUSIONS
     assert fetch_exclusions(known, session) == EXCLUSIONS
+
+
+@pytest.mark.parametrize("expected", [(), EXCLUSIONS])
+def test_host_computes_during_the_confirmation_and_uses_only_a_confirmed_result(expected):
+    """The polled replica reports no exclusions. The others answer 10 s after the first work."""
+    session = create_session(dict.fromkeys(NAMES, expected) | {NAMES[0]: ()})
+    known, reply_event, applied_lists = KnownExclusions(manifest_version=2), asyncio.Event(), []
+    call_replica = session.transport.call.side_effect
+
+    async def call_after_event(*arguments, **options):
+        await reply_event.wait()
+        return await call_replica(*arguments, **options)
+
+    async def execute_slot(slot, weights, chunk_map):
+        asyncio.get_running_loop().call_later(10, reply_event.set)
+        applied_lists.append(chunk_map.exclusions)
+        return Mock(exclusions=chunk_map.exclusions)
+
+    session.transport.call.side_effect = call_after_event
+    observe_duties(known, NAMES[0], ())
+    resources = AsyncMock(exclusions=known, program=Mock())
+    resources.load_mapped_ranges.side_effect = lambda downloader, chunk_map, ranges: chunk_map
+    context = Mock(session=session, resources=resources, runner=Mock(execute_slot=execute_slot))
+    context.retry_computation = lambda attempt: attempt()
+    job = Mock(slot=Mock(round_number=5), execution=None, load_failure_count=0)
+    update = Host(context, Mock(), MagicMock(), Mock())._compute_update(job)
+    assert SimulatedLoop().run(asyncio.wait_for(update, 100)).exclusions == expected
+    assert reply_event.is_set()
+    assert applied_lists == ([(), expected] if expected else [()])
 
 
 def test_wrong_list_in_a_node_s_own_ledger_is_not_used():

@@ -31,6 +31,7 @@ from roundledger.protocol.signatures import Signed, SigningKey, StatementT
 from roundledger.storage.installed_programs import import_release
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.exclusions import ChunkMap
 from roundledger.training.execution import CorruptInputError, ExecutionFailedError
 from roundledger.training.jit import view_read_only
 from roundledger.training.program import create_initial_stripe
@@ -117,6 +118,11 @@ class RunResources:
     ) -> Dataset:
         """Return a dataset that holds `byte_ranges` as that round reads them."""
         chunk_map = await self.exclusions.fetch_chunk_map(downloader.session, round_number)
+        return await self.load_mapped_ranges(downloader, chunk_map, byte_ranges)
+
+    async def load_mapped_ranges(
+        self, downloader: Downloader, chunk_map: ChunkMap, byte_ranges: list[range]
+    ) -> Dataset:
         if self.dataset.spec != self.program.recipe.dataset:  # Damaged in memory.
             self.dataset = PartialDataset(self.program.recipe.dataset)
         if self.dataset.held_bytes > MAX_DATASET_BYTES:
@@ -176,9 +182,6 @@ class ParticipantContext:
                     backoff_ms = self.resources.round_ms * FAILURE_BACKOFF_ROUND_FRACTION
             await asyncio.sleep(backoff_ms * self.session.random.uniform(0.5, 1.5) / 1000)
             backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
-
-    async def load_dataset(self, slot: Slot) -> Dataset:
-        return await self.resources.load_dataset(self.downloader, slot)
 
     async def load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]

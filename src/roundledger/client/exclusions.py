@@ -67,6 +67,12 @@ class KnownExclusions:
                 await self._confirm_exclusions(session, round_number)
         return ChunkMap(self._exclusions, round_number)
 
+    async def predict_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
+        """Assume that an uncontradicted list still holds. Sign only after `fetch_chunk_map`."""
+        if self.is_contradicted:
+            return await self.fetch_chunk_map(session, round_number)
+        return ChunkMap(self._exclusions, round_number)
+
     def _observe_report(self, report: _Report) -> None:
         previous, self._latest_report = self._latest_report, report
         if report.digest != self._digest:

@@ -230,12 +230,17 @@ class Host:
         )
 
     async def _compute_update(self, job: _Job) -> Execution:
-        """Compute again if a restore has changed the round's exclusions meanwhile."""
+        """Compute again unless two replicas confirm the exclusions that the execution applied."""
         retry = self._context.retry_computation
         fetch_digest = partial(self._fetch_exclusions_digest, job.slot)
         while not (job.execution and job.exclusions_digest == await retry(fetch_digest)):
             job.execution = None
-            job.execution = await retry(partial(self._attempt_slot, job))
+            # The confirmation takes a round trip and needs a leader, so it overlaps the work.
+            async with TaskScope() as scope:
+                confirmation = scope.create_task(retry(fetch_digest))
+                execution = await retry(partial(self._attempt_slot, job))
+                await confirmation
+            job.execution = execution
         return job.execution
 
     async def _fetch_exclusions_digest(self, slot: Slot) -> Digest:
@@ -247,8 +252,11 @@ class Host:
         context = self._context
         weights = await self._load_weights(job)
         context.emit_event(WeightsLoaded(job.slot))
-        job.exclusions_digest = await self._fetch_exclusions_digest(job.slot)
-        dataset = await context.load_dataset(job.slot)
+        resources, slot = context.resources, job.slot
+        chunk_map = await resources.exclusions.predict_chunk_map(context.session, slot.round_number)
+        job.exclusions_digest = hash_exclusions(chunk_map.exclusions)
+        byte_ranges = resources.program.get_data_ranges(slot.round_number, slot.host_index)
+        dataset = await resources.load_mapped_ranges(context.downloader, chunk_map, byte_ranges)
         execution = await context.runner.execute_slot(job.slot, weights, dataset)
         if error := execution.declared_error:
             context.emit_event(RequestFailed(f"the update is zero: the program declared {error}"))
