@@ -37,3 +37,15 @@ or one of an editable installation, that only native code reads is missed. Only 
 is like any dependency that differs from the start.
 
 **Tests.** `tests/integration/test_plugin_installations.py`, of which 22 cases failed before, two with a conviction, and the two tests of `test_plugins.py` that were expected to fail.
+
+## Three finds in this fix
+
+An independent test of the fix with pip, by a model that had not written the code, found these. Each has a test in the same file.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A volunteer was convicted after an upgrade removed a data file, for which the imported code had a default | A missing file counted as unchanged | An attempt to open a file that has been removed stops the signing, also during an installation of the same release |
+| After a dependency's upgrade, a referee struck an honest slot and a fake as varying | Its new workers loaded the new files | If its executions disagree while it holds a replaced module, it reports `execution_failed` and waits |
+| Installing the same wheel with a 50 MB file stopped the signing for good | A check saw the partly written file | A shortened file that no `RECORD` lists with another digest, and that Python has not opened, stops it only meanwhile |
+
+That test measured 72 microseconds per `open` in a plug-in's process instead of 8, and 0.9 ms more for `import roundledger`.

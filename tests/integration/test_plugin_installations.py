@@ -12,7 +12,7 @@ from base64 import urlsafe_b64encode
 from contextlib import ExitStack
 from pathlib import Path
 from random import Random
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -23,6 +23,7 @@ from roundledger.client.invitation import format_invitation
 from roundledger.client.runner import ProgramRunner
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import VerificationError
+from roundledger.server.referee.confirmer import ProcessConfirmer
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage import load_monitor
@@ -193,11 +194,56 @@ def test_same_release_may_be_removed_and_installed_again(tmp_path, install_packa
     site = install_package(LOADERS[file_name])
     compute_slot = start_guarded_program(tmp_path)
     backup = site.rename(tmp_path / "backup")
+    if not file_name.endswith(".py"):  # A failed read stops the signing, as the next test shows.
+        (tmp_path / "trigger").unlink()
     for action in (compute_slot, lambda: ReleaseGuard("toy")):
         with pytest.raises(VerificationError, match="'toy' is not installed"):
             action()
     shutil.copytree(backup, site, copy_function=shutil.copy)
+    (tmp_path / "trigger").touch()
     compute_slot()
+
+
+@pytest.mark.parametrize("file_name", ["toy/offset.txt", "toy_library/offset.txt"])
+def test_default_for_a_removed_file_gives_no_result(tmp_path, install_package, file_name):
+    site = install_package(LOADERS["toy/lazy.py"])
+    (site / "toy/lazy.py").write_text(
+        f"try: exec(open('{site / file_name}').read())\nexcept OSError: OFFSET = 200"
+    )
+    compute_slot = start_guarded_program(tmp_path)
+    (site / file_name).unlink()
+    write_record(site)
+    with pytest.raises(VerificationError, match=r"offset\.txt has changed"):
+        compute_slot()
+
+
+def test_partly_written_file_stops_the_signing_only_until_it_is_complete(tmp_path, install_package):
+    path = install_package("100") / "toy/offset.txt"
+    compute_slot = start_guarded_program(tmp_path)
+    os.truncate(path, 3)
+    with pytest.raises(VerificationError, match="no result is signed"):
+        compute_slot()
+    write_offset(path, 100)
+    compute_slot()
+
+
+def test_referee_calls_no_slot_varying_if_its_workers_load_other_files(tmp_path, install_package):
+    site = install_package(LOADERS["toy_module.py"])
+    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+    importlib.import_module("toy_module")
+    (tmp_path / "trigger").touch()
+
+    async def confirm_result():
+        confirmer = ProcessConfirmer(context.run, settings := RefereeSettings())
+        evaluator = Evaluator(context, settings, ComputeEngine(), confirmer, Mock())
+        await evaluator.run_self_test()
+        weights = build_initial_weights(evaluator.resources.program)
+        evaluator._load_inputs = AsyncMock(return_value=(weights, WholeDataset(TEST_TEXT)))
+        write_offset(site / "toy_module.py", 200)
+        await evaluator.confirm_result(Mock(slot=Slot(1, weights.digest, 0)))
+
+    with pytest.raises(ExecutionFailedError, match=r"toy_module\.py"):
+        asyncio.run(confirm_result())
 
 
 def test_change_of_a_file_that_is_not_loaded_again_stops_nothing(tmp_path, install_package):

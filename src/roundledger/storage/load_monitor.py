@@ -47,6 +47,11 @@ class LoadMonitor:
         self._module_names = set(sys.modules)
         self._recorded_digests = _read_recorded_digests()
         self._own_digests = {path: _hash_file(path) for path in _iterate_files(package_names)}
+        self._installed_sizes = {
+            path: path.stat().st_size
+            for path in self._own_digests
+            if str(path) in self._recorded_digests
+        }
         self._verified_identities: dict[Path, object] = {}
         self._loaded_paths: set[Path] = set()
         self._written_paths: set[Path] = set()
@@ -59,14 +64,23 @@ class LoadMonitor:
     def find_changed_file(self) -> Path | None:
         """Return a changed file that a result may depend on. After `OSError`, try again."""
         # Native code opens files without an audit event.
-        installed_paths = {
-            path for path in self._own_digests if str(path) in self._recorded_digests
-        }
-        for path in self._pending_paths | installed_paths:
+        for path in self._pending_paths | self._installed_sizes.keys():
+            identity = read_identity(path) if path.is_file() else None
             if self._has_changed(path):
+                if not self._changed_path and self._is_being_written(path, identity):
+                    raise OSError(f"{path} is incomplete")
                 self._changed_path = self._changed_path or path
             self._pending_paths.discard(path)
         return self._changed_path
+
+    def _is_being_written(self, path: Path, earlier_identity: object) -> bool:
+        """pip writes each file in place, and lists its digest only afterwards."""
+        if path in self._pending_paths or path not in self._installed_sizes:
+            return False
+        is_short = path.stat().st_size < self._installed_sizes[path]
+        if not is_short and read_identity(path) == earlier_identity:
+            return False
+        return _read_recorded_digests().get(str(path)) in (None, self._own_digests[path])
 
     def find_outdated_file(self, module_paths: Collection[Path]) -> Path | None:
         """Also return a file that changed after the process had loaded it."""
@@ -84,11 +98,19 @@ class LoadMonitor:
             return
         self._loaded_paths.add(path)
         self._pending_paths.add(path)
-        if self._has_changed(path):
+        if self._has_changed(path) or self._was_removed(path):
             self._changed_path = self._changed_path or path
             if is_import and is_training and is_plugin:
                 # Numba would cache a mixture of two releases, which would survive a restart.
                 raise ImportError(f"{path} has changed since the self-test")
+
+    def _was_removed(self, path: Path) -> bool:
+        """The reader may use a default instead, and keep it."""
+        if path in self._written_paths or path.exists():
+            return False
+        return path in self._own_digests or (
+            str(path) in self._recorded_digests and str(path) not in _read_recorded_digests()
+        )
 
     def _has_changed(self, path: Path) -> bool:
         if path in self._written_paths or not path.is_file():

@@ -29,6 +29,7 @@ from roundledger.storage.installed_programs import (
     ReleaseChangedError,
     ReleaseGuard,
     create_release_guard,
+    find_outdated_import,
     verify_installed_program,
 )
 from roundledger.training.dataset import Dataset, list_chunk_indexes
@@ -132,6 +133,7 @@ class Evaluator:
     async def confirm_result(self, case: Case) -> list[SlotResult]:
         """Return the equal results of independent executions, or raise `NoResultError`."""
         slot, count = case.slot, self._confirmation_count
+        program_name = self._run.manifest.recipe.program.name
         subject = f"the slot of host {slot.host_index} in round {slot.round_number}"
         with self._enter_queue(slot):
             inputs = await self._load_inputs(slot, case.stripe_weights)
@@ -141,6 +143,11 @@ class Evaluator:
                 if results and len(set(outcomes)) == 1:
                     await self._confirm_sources(slot, inputs[1])
                     return results
+                if path := await asyncio.to_thread(find_outdated_import, program_name):
+                    raise ExecutionFailedError(
+                        f"{path} was replaced after the referee loaded it, so its workers differ; "
+                        "restore that file"
+                    )
                 logger.warning("the executions of %s gave no single result", subject)
                 self.disagreement_count += 1
                 await self._confirmer.discard_state()
@@ -155,7 +162,7 @@ class Evaluator:
             raise NoResultError(failures[0])
         raise NoResultError(
             f"{len(results)} executions of {subject} gave {len(set(results))} different results: "
-            f"program {self._run.manifest.recipe.program.name!r} is not deterministic"
+            f"program {program_name!r} is not deterministic"
         )
 
     async def reads_replacement(self, slot: Slot) -> bool:
