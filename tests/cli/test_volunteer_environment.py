@@ -105,3 +105,16 @@ def test_key_skips_an_existing_directory_that_is_read_only(owner, tmp_path, monk
         os, "access", lambda path, mode: mode == os.W_OK and home not in path.parents
     )
     assert find_state_directory(invitation).parent == tmp_path / "roundledger-state"
+
+
+def test_key_skips_a_directory_on_a_full_disk(owner, tmp_path, monkeypatch):
+    [invitation], home = owner.create_invitations(1), tmp_path / "home"
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_STATE_HOME", str(home))
+
+    def open_temporary_file(**options):
+        path = Path("/dev/full" if home in options["dir"].parents else os.devnull)
+        return path.open("wb", buffering=0)
+
+    monkeypatch.setattr("tempfile.TemporaryFile", open_temporary_file)
+    assert find_state_directory(invitation).parent == tmp_path / "roundledger-state"

@@ -21,6 +21,7 @@ from roundledger.storage.dataset_shards import write_shards
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
 from tests.network.support import run_without_stalls, wait_until
+from tests.simulation.loop import SimulatedLoop
 
 SHARDS = ShardSpec(chunks_per_shard=4)
 INDEXES = [0, 1, 2]
@@ -232,3 +233,21 @@ def test_silent_mirror_is_left_although_no_read_reaches_its_timeout(spec):
             return await asyncio.wait_for(mirror.add_chunks(PartialDataset(spec), INDEXES), 1)
 
     assert run_without_stalls(scenario()) == INDEXES
+
+
+def test_slow_link_to_the_only_source_gets_fewer_parallel_reads(tmp_path):
+    """The link carries two records within a timeout, and parallel reads share it equally."""
+    spec = write_shards(tmp_path, [Random(0).randbytes(20 * SHARD_CHUNK_BYTES)], SHARDS)
+    dataset, start_times = PartialDataset(spec), []
+
+    async def read_range(session, name, offsets):
+        start_times.append(start_time := asyncio.get_running_loop().time())
+        await asyncio.sleep(shard_mirror.READ_TIMEOUT_SECONDS)
+        if start_times.count(start_time) > 2:
+            raise UnavailableError("timeout")
+        return (tmp_path / name).read_bytes()[offsets.start : offsets.stop]
+
+    downloader = create_downloader("http://mirror.invalid", spec)
+    downloader._mirror._read_range = read_range
+    SimulatedLoop().run(downloader.fill_chunks(dataset, range(20)))
+    assert all(map(dataset.has_chunk, range(20)))

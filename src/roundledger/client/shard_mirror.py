@@ -38,6 +38,8 @@ class ShardMirror:
         self._layout = layout
         self._download_limit = download_limit
         self._retry_time = 0.0
+        # Fewer after an outage: on a slow link, parallel reads would all time out together.
+        self._reader_count = MAX_PARALLEL_READS
         # The latest failure, if another attempt may succeed.
         self.outage: UnavailableError | None = None
         # The latest failure, if it needs the owner's attention instead.
@@ -54,14 +56,17 @@ class ShardMirror:
         try:
             async with create_session(self._url, None) as session:
                 await run_concurrently(
-                    self._read_records(session, dataset, indexes) for _ in range(MAX_PARALLEL_READS)
+                    self._read_records(session, dataset, indexes) for _ in range(self._reader_count)
                 )
             self.outage = self.refusal = None
+            self._reader_count = min(MAX_PARALLEL_READS, self._reader_count + 1)
             self.cancel_retry_delay()
         except (ConfigurationError, UnavailableError, VerificationError, ValueError) as error:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
             self.outage = error if isinstance(error, UnavailableError) else None
             self.refusal = None if self.outage else error
+            if self.outage:
+                self._reader_count = max(1, self._reader_count // 2)
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
 

@@ -3,6 +3,7 @@
 import os
 import secrets
 import shutil
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import pairwise
@@ -55,6 +56,8 @@ def find_state_directory(invitation: Invitation) -> Path:
         with suppress(OSError):
             directory.mkdir(parents=True, exist_ok=True)
             if os.access(directory, os.W_OK):
+                with tempfile.TemporaryFile(dir=directory) as file:
+                    file.write(b"0")  # It fails on a full disk.
                 return directory
     raise ConfigurationError(
         f"cannot store a key in {' or '.join(map(str, candidates))}; "
