@@ -67,14 +67,14 @@ class ForgingRunner(RunnerWrapper):
         super().__init__(context)
         self._forgery = forgery
         self._programs: dict[Header, Program] = {}
-        # By host index. A second, different fake for a reopened slot would be an equivocation.
-        self._last_fakes: dict[int, tuple[Slot, Execution]] = {}
+        # A second, different fake for a reopened slot would be an equivocation.
+        self._fakes: dict[Slot, Execution] = {}
         self._observer = context.follow_ledger() if forgery.timing == "after_pass" else None
         self._covered_index = 0
 
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
-        if (last_fake := self._last_fakes.get(slot.host_index)) and last_fake[0] == slot:
-            return last_fake[1]
+        if slot in self._fakes:
+            return self._fakes[slot]
         honest_execution = await self.inner.execute_slot(slot, weights, dataset)
         if not self._decide_to_fake(slot):
             return honest_execution
@@ -84,7 +84,7 @@ class ForgingRunner(RunnerWrapper):
         if execution != honest_execution:
             header = target.build_header(execution)
             self._programs[header] = program
-            self._last_fakes[slot.host_index] = slot, execution
+            self._fakes[slot] = execution
             self.context.emit_event(FakeCreated(header))
         return execution
 
