@@ -89,9 +89,10 @@ def test_restart_resumes_a_snapshot(scenario, is_damaged):
 
 
 @pytest.mark.parametrize("fault", ["full disks", "no leader"])
-def test_update_is_not_resent_during_an_outage(fault):
+@pytest.mark.parametrize("seed", range(3))
+def test_update_is_not_resent_during_an_outage(fault, seed):
     recipe = build_recipe("synthetic", {"parameter_count": 8192}, TEST_TEXT)
-    cluster, payload_sizes = create_cluster(recipe=recipe, start_host_count=1), []
+    cluster, payload_sizes = create_cluster(seed, recipe=recipe, start_host_count=1), []
 
     def start_outage(source, target, endpoint, message_type, data):
         if endpoint is UPLOAD_STRIPE and message_type is endpoint.request_type:

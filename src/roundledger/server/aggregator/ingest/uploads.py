@@ -136,7 +136,7 @@ class UploadHandler:
                 )
             tracked.has_effect = not self._replicator.has_payload(header)
             if tracked.has_effect and not update:
-                self._request_payload(header)
+                await self._request_payload(header)
             admission = await self._store_update(
                 upload.header, update, min(upload.wait_ms, MAX_WAIT_MS)
             )
@@ -163,9 +163,10 @@ class UploadHandler:
         await self._ledger.synchronize()
         return judge_upload(self._ledger.state, header)
 
-    def _request_payload(self, header: Header) -> NoReturn:
+    async def _request_payload(self, header: Header) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
         stripe = self._stripe
+        await self._store.space.measure_disk()
         if not self._store.has_room_for_update(header.slot.round_number):
             raise UnavailableError(
                 "this aggregator's disk is full", retry_after_ms=stripe.settings.retry_interval_ms
