@@ -18,6 +18,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from msgspec.structs import replace
 
 from roundledger.client.compute import ComputeEngine
+from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.context import RunResources
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
@@ -32,6 +33,7 @@ from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettin
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.server.aggregator.serve.weights import MAX_REPLY_DELAY_MS
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import INDEX_OBJECT_NAME
@@ -351,6 +353,27 @@ def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_port
     assert forwarded_counts == dict.fromkeys(request_counts, 1)
     for kind in "/weights/", "/delta/":
         assert max(count for path, count in request_counts.items() if kind in path) >= HOST_COUNT
+
+
+def test_the_documented_nginx_site_lets_each_reader_see_a_rebuild(tmp_path, reserve_ports):
+    """The first reader holds the cache lock until the others have reached the aggregator."""
+    node_port, cache_port = reserve_ports(2)
+    site = adapt_documented_site(
+        tmp_path, {"a": f"http://127.0.0.1:{node_port}"}, {"a": cache_port}
+    )
+    address, timeout_ms = ("127.0.0.1", cache_port), DEFAULT_RETRY_TIMEOUT_MS - MAX_REPLY_DELAY_MS
+    with ExitStack() as stack:
+        node = stack.enter_context(socket.create_server(("127.0.0.1", node_port)))
+        node.settimeout(timeout_ms / 1000)
+        process = stack.enter_context(
+            run_nginx(tmp_path, re.sub(r".*ssl_.*\n| ssl(?=;)", "", site))
+        )
+        retry_until_success(lambda: socket.create_connection(address).close(), process, [OSError])
+        readers = [stack.enter_context(socket.create_connection(address)) for _ in range(4)]
+        for reader in readers:
+            reader.sendall(b"GET /v1/stripes/0/rounds/1/weights/00 HTTP/1.0\r\n\r\n")
+        for _ in readers:
+            assert stack.enter_context(node.accept()[0]).recv(3) == b"GET"
 
 
 @pytest.fixture
