@@ -28,8 +28,7 @@ async def archive_rounds(round_count, **settings):
         (),
         round_count,
         stripe_groups=((0,),),
-        scrub_interval_ms=10**7,
-        **settings,
+        **{"scrub_interval_ms": 10**7} | settings,
     )
 
 
@@ -190,3 +189,35 @@ async def test_a_removal_leaves_the_space_for_new_rounds():
     assert not cluster.list_files(0, ".update")
     del disk.get_free_bytes
     await wait_until(lambda: len(cluster.list_files(0, ".update")) == 2)
+
+
+@run_simulated
+async def test_copies_stay_if_the_archive_has_lost_their_block_unnoticed():
+    cluster = await keep_removed_data()
+    delete_objects(cluster, "000000")
+    fill_disk(cluster)
+    await asyncio.sleep(30)
+    assert len(cluster.list_files(0, ".update")) == LARGE_HOST_COUNT
+
+
+@run_simulated
+async def test_evicted_copies_return_with_the_space():
+    cluster = await keep_removed_data()
+    fill_disk(cluster)
+    await wait_until(lambda: not cluster.list_files(0, ".update"))
+    del cluster.disks[0].get_free_bytes
+    await asyncio.sleep(30)
+    assert len(cluster.list_files(0, ".update")) == LARGE_HOST_COUNT
+
+
+@run_simulated
+async def test_copies_yield_their_space_to_a_missing_backup():
+    cluster = await keep_removed_data(scrub_interval_ms=5_000)
+    disk, space = cluster.disks[0], cluster.nodes[0].members[0].store.space
+    disk.delete_file(cluster.list_files(0, ".backup")[1])
+    capacity_bytes = disk.get_used_bytes() + space.count_required_bytes(margin_rounds=1)
+    disk.get_free_bytes = lambda: capacity_bytes - disk.get_used_bytes()
+    await space.measure_disk()
+    await asyncio.sleep(30)
+    assert list_backup_rounds(cluster) == [1, 2]
+    assert not cluster.list_files(0, ".update")

@@ -5,11 +5,11 @@ has space again. See journal/archived-round-backups.md.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 from random import Random
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ByteRange
@@ -62,7 +62,7 @@ async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex
     commit = index.commit
     if not _needs_backup(store, commit) or await store.backups.has_backup(commit):
         return
-    if _may_restore(store, commit):
+    if await _may_restore(store, commit):
         with suppress(StorageError):
             await _copy_from_group(store, peers, commit)
             return
@@ -94,12 +94,19 @@ async def scrub_backups(store: StripeStore, peers: PeerGroup, random: Random) ->
             await wait_for_rate_limit(store.stripe, byte_count)
 
 
+class _Candidate(NamedTuple):
+    round_number: int
+    # False for the round's copies of updates that read removed data.
+    is_backup: bool
+
+
 class BackupEvictor:
     """Deletes backups while the disk is short. See journal/blocked-evictions.md."""
 
-    def __init__(self, store: StripeStore) -> None:
+    def __init__(self, store: StripeStore, on_copies_evicted: Callable[[int], None]) -> None:
         self._store = store
-        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        self._on_copies_evicted = on_copies_evicted
+        self._retries: RetrySchedule[_Candidate] = RetrySchedule(store.stripe.settings)
         # From this time on, `_reset_failures` may act. It is None until the next eviction.
         self._next_reset_ms: int | None = 0
 
@@ -115,36 +122,32 @@ class BackupEvictor:
                     await self._free_bytes(required_bytes - free_bytes)
 
     async def _free_bytes(self, byte_count: int) -> None:
-        backups = self._store.backups
-        if self._store.stripe.settings.keep_backups:
-            byte_count -= await self._evict_kept_updates(byte_count)
-        async with aclosing(self._iterate_candidates()) as numbers:
-            while byte_count > 0 and (number := await anext(numbers, None)) is not None:
+        async with aclosing(self._iterate_candidates()) as candidates:
+            while byte_count > 0 and (candidate := await anext(candidates, None)):
                 try:
-                    if await self._may_evict(number):
-                        self._retries.failures.pop(number, None)
+                    if await self._may_evict(candidate.round_number):
+                        self._retries.failures.pop(candidate, None)
                         if self._reset_failures():
                             return
-                        byte_count -= await backups.all_files.delete_files(number)
-                        backups.evicted_count += 1
+                        byte_count -= await self._delete_files(candidate)
                         if self._next_reset_ms is None:
                             self._next_reset_ms = get_monotonic_ms() + FAILURE_RESET_INTERVAL_MS
                 except BackoffError:
                     raise
                 except RECOVERABLE_ERRORS as error:
-                    self._retries.record_failure(number, error, EVICTION_RETRY_DELAY_MS)
+                    self._retries.record_failure(candidate, error, EVICTION_RETRY_DELAY_MS)
 
-    async def _evict_kept_updates(self, byte_count: int) -> int:
-        """Delete the copies that a backup makes unnecessary for replay, and return their size."""
-        store, files, freed_bytes = self._store, self._store.backups.kept_update_files, 0
-        async with aclosing(files.iterate_rounds(store.ledger.state.final_round)) as numbers:
-            while freed_bytes < byte_count and (number := await anext(numbers, None)) is not None:
-                with suppress(*RECOVERABLE_ERRORS):
-                    commit = (await store.history.read_index(number)).commit
-                    has_backup = await store.backups.has_backup(commit)
-                    if has_backup and number not in store.incomplete_rounds:
-                        freed_bytes += await files.delete_files(number)
-        return freed_bytes
+    async def _delete_files(self, candidate: _Candidate) -> int:
+        """Return how many bytes were freed."""
+        backups, number = self._store.backups, candidate.round_number
+        if candidate.is_backup:
+            freed_bytes = await backups.backup_files.delete_files(number)
+            backups.evicted_count += 1
+            return freed_bytes
+        try:
+            return await backups.kept_update_files.delete_files(number)
+        finally:
+            self._on_copies_evicted(number)
 
     def _reset_failures(self) -> bool:
         """The archive works, so rounds that failed in an outage return to their order."""
@@ -155,22 +158,24 @@ class BackupEvictor:
         self._next_reset_ms = None
         return True
 
-    async def _iterate_candidates(self) -> AsyncGenerator[int, None]:
-        """Yield the oldest rounds, then those with an advisory, then the failed ones in turn."""
-        store, retries, last_numbers = self._store, self._retries, []
-        advised_rounds = {int(item.slot.round_number) for item in store.ledger.state.advisories}
-        last_round = store.ledger.state.final_round
-        async with aclosing(store.backups.all_files.iterate_rounds(last_round)) as numbers:
-            async for number in numbers:
-                if number in retries.failures:
-                    continue
-                if number in advised_rounds:
-                    last_numbers.append(number)
-                else:
-                    yield number
-        last_numbers += sorted(filter(retries.is_due, retries.failures), key=retries.get_attempt_ms)
-        for number in last_numbers:
-            yield number
+    async def _iterate_candidates(self) -> AsyncGenerator[_Candidate, None]:
+        """Yield copies, backups, backups with an advisory, and then the failed ones in turn."""
+        backups, state, retries = self._store.backups, self._store.ledger.state, self._retries
+        advised_rounds = {int(item.slot.round_number) for item in state.advisories}
+        deferred = []
+        for files in backups.kept_update_files, backups.backup_files:
+            async with aclosing(files.iterate_rounds(state.final_round)) as numbers:
+                async for number in numbers:
+                    candidate = _Candidate(number, files is backups.backup_files)
+                    if candidate in retries.failures:
+                        continue
+                    if candidate.is_backup and number in advised_rounds:
+                        deferred.append(candidate)
+                    else:
+                        yield candidate
+        deferred += sorted(filter(retries.is_due, retries.failures), key=retries.get_attempt_ms)
+        for candidate in deferred:
+            yield candidate
 
     async def _may_evict(self, number: int) -> bool:
         store = self._store
@@ -205,9 +210,17 @@ def count_spare_bytes(store: StripeStore) -> int:
     return space.free_bytes - space.count_required_bytes(margin_rounds)
 
 
-def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
-    has_room = count_spare_bytes(store) >= store.backups.estimate_bytes(commit)
-    return _needs_backup(store, commit) and has_room
+async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
+    """Require spare space, or copies of single updates that the backup can displace."""
+    if count_spare_bytes(store) >= store.backups.estimate_bytes(commit):
+        return True
+    if store.space.free_bytes >= store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS):
+        files = store.backups.kept_update_files
+        async with aclosing(files.iterate_rounds(store.ledger.state.final_round)) as numbers:
+            async for number in numbers:
+                if number not in store.incomplete_rounds:
+                    return True
+    return False
 
 
 async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int) -> int:
@@ -223,7 +236,7 @@ async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int)
     store.sum_only_rounds.discard(round_number)
     if round_number in store.irreparable_rounds:  # Its repair calls `ensure_backup`.
         return byte_count
-    if not (has_backup or _may_restore(store, commit)):
+    if not (has_backup or await _may_restore(store, commit)):
         return 0
     async with store.history.lock_round(round_number):
         with suppress(UnavailableError):

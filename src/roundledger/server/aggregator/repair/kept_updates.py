@@ -28,6 +28,7 @@ class RemovedDataKeeper:
         self._kept: set[RoundReaders] = set()
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
+        self._eviction_count = 0
 
     def list_unkept_readers(self) -> list[RoundReaders]:
         """Return the readers that have yet to be copied, unless the disk has no spare space."""
@@ -48,12 +49,20 @@ class RemovedDataKeeper:
             else:  # Free space can appear without any change of the store.
                 await asyncio.sleep(POLL_INTERVAL_MS / 1000)
 
+    def forget_round(self, round_number: int) -> None:
+        """Copy the round's updates again once the disk has spare space."""
+        self._kept = {item for item in self._kept if item.round_number != round_number}
+        self._completed_removal = None
+        self._eviction_count += 1
+        self._store.changes.notify()
+
     def _has_room(self) -> bool:
         return count_spare_bytes(self._store) >= self._store.stripe.payload_bytes
 
     async def _keep_updates(self, readers: RoundReaders) -> None:
         if not self._has_room():
             return
+        eviction_count = self._eviction_count
         store, history, number = self._store, self._store.history, readers.round_number
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
@@ -70,4 +79,5 @@ class RemovedDataKeeper:
             copied = await fetch_copy(store, self._peers, number, update_index)
             payload = copied or await store.read_updates(commit, start, start + size)
             await store.backups.write_kept_update(number, update_index, payload)
-        self._kept.add(readers)
+        if self._eviction_count == eviction_count:
+            self._kept.add(readers)

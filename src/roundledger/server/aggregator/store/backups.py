@@ -51,7 +51,7 @@ class BackupStore:
         self._disk = disk
         self._history = history
         self.kept_update_files = EvictableFiles(disk, history, _KEPT_UPDATE_PATTERN)
-        self.all_files = EvictableFiles(disk, history, f"{BACKUP_SUFFIX}|{_KEPT_UPDATE_PATTERN}")
+        self.backup_files = EvictableFiles(disk, history, BACKUP_SUFFIX)
         self.evicted_count = 0
 
     def uses_sum(self, commit: StripeCommit) -> bool:
@@ -102,14 +102,13 @@ class BackupStore:
         except RECOVERABLE_ERRORS:
             await asyncio.to_thread(disk.delete_file, temporary_name)
             raise
-        self.all_files.record_write(commit.round_number)
+        self.backup_files.record_write(commit.round_number)
 
     async def write_kept_update(
         self, round_number: int, update_index: int, payload: Buffer
     ) -> None:
         await self._history.write_kept_update(round_number, update_index, payload)
         self.kept_update_files.record_write(round_number)
-        self.all_files.record_write(round_number)
 
     def _format_name(self, commit: StripeCommit) -> str:
         return self._history.format_name(commit.round_number, BACKUP_SUFFIX)
