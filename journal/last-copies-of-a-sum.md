@@ -16,6 +16,7 @@ But an irreparable round stays incomplete, and scrubbing and copying covered onl
 | Only one member had the backup. `export` always exited with 5, because it needs a majority's `not_found` before it asks for a sum | Real processes | The repair of an irreparable round copies its backup from a peer |
 | A damaged backup or result file of such a round stayed damaged | Simulated nodes | The scrubber reads both, and repair replaces them |
 | `incomplete_final_rounds` never returned to 0, so no replacement could be confirmed | Both | A round counts as held with its result file and a verified sum. The problem `final_round_incomplete` stays |
+| It still stayed above 0 if the lost updates had read removed data, as an independent test of the servers found | Real processes | A member stops waiting for copies that neither its peers nor the archive have |
 | Two new members never stored the round, because one peer's index was not enough and the archive had none | Simulated nodes | One is enough once the round is irreparable |
 
 **Cost.** A replacement without the space for its peers' backups downloads those rounds once, and is incomplete while the archive is down.

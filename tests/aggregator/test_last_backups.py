@@ -11,7 +11,7 @@ from tests.aggregator.test_backups import (
     check_replay_inputs_after_loss,
     read_backups,
 )
-from tests.aggregator.test_parities import replace_member
+from tests.aggregator.test_parities import remove_data, replace_member
 from tests.simulation.loop import wait_until
 
 
@@ -104,3 +104,13 @@ async def test_two_new_members_complete_the_round_from_the_only_old_one():
         for index in indexes:
             await wait_until_replaced(cluster, index)
     await check_replay_inputs_after_loss(cluster)
+
+
+@run_simulated
+async def test_lost_readers_of_removed_data_keep_no_member_incomplete():
+    cluster = await lose_archive()
+    await remove_data(cluster, (0, 1))
+    await wait_until_replaced(cluster, 0)
+    replace_member(cluster, 0)
+    await wait_until_replaced(cluster, 0)
+    assert read_backups(cluster, 0) == read_backups(cluster, 1)

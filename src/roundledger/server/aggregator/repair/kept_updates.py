@@ -14,6 +14,7 @@ from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RetrySchedule
+from roundledger.storage.disk import DamagedRecordError
 
 POLL_INTERVAL_MS = 1_000
 
@@ -77,7 +78,12 @@ class RemovedDataKeeper:
             store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
             start = update_index * size
             copied = await fetch_copy(store, self._peers, number, update_index)
-            payload = copied or await store.read_updates(commit, start, start + size)
+            try:
+                payload = copied or await store.read_updates(commit, start, start + size)
+            except DamagedRecordError:
+                if number in store.sum_only_rounds:  # No copy of this update is left.
+                    continue
+                raise
             await store.backups.write_kept_update(number, update_index, payload)
         if self._eviction_count == eviction_count:
             self._kept.add(readers)
