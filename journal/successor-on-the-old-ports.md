@@ -10,3 +10,6 @@ successor there later. On real processes, a volunteer that was suspended during 
 **Cost.** During an outage, each volunteer makes further connection attempts, and one pass of that check takes up to 10 s longer.
 
 **Test.** `test_running_volunteer_follows_a_successor_at_its_run_s_own_urls` in `tests/client/test_succession.py`.
+
+An independent test of this fix found that it missed a volunteer that had seen the hand-over and waited at the order's URLs. That one now also tries
+the old URLs, once the old run fails. The test is `test_waiting_volunteer_follows_a_successor_at_the_old_urls`.

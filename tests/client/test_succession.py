@@ -142,6 +142,12 @@ def test_another_run_at_the_successor_s_urls_is_reported_and_not_followed(server
     assert servers.find_latest_run() == OLD_RUN.run_id
 
 
+def test_waiting_volunteer_follows_a_successor_at_the_old_urls(servers):
+    servers.runs = {URL_A: FIRST}
+    assert servers.follow_successor()
+    assert servers.join_run() == FIRST.run_id
+
+
 def test_waiting_volunteer_follows_a_repeated_hand_over(servers):
     servers.runs, servers.handover_url = {URL_A: OLD_RUN, URL_C: SECOND}, URL_C
     assert servers.follow_successor() and servers.failures

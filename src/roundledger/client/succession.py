@@ -87,6 +87,10 @@ async def follow_successor(
             if (latest := await _read_handover(invitation, state_directory)) is None:
                 return True
             handover = latest
+            continue
+        with suppress(RoundledgerError):  # The successor may have taken the old run's URLs.
+            successor = await _claim_invite(invitation, key, _build_own_handover(invitation), None)
+            break
     await _save_with_retries(state_directory, invitation, successor, on_retry)
     return True
 
@@ -166,7 +170,7 @@ class SuccessorWatcher:
         await self._check_other_runs()
 
     async def _check_own_urls(self) -> None:
-        own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
+        own_urls = _build_own_handover(self._current)
         parents = filter(None, (self._current, self._predecessor))
         await run_concurrently(self._switch_run(item, own_urls, self._current) for item in parents)
 
@@ -234,6 +238,10 @@ class SuccessorWatcher:
             raise SuccessorReplacedError(
                 f"the owner has replaced run {child.run_id.hex()} by run {successor.run_id.hex()}"
             )
+
+
+def _build_own_handover(invitation: Invitation) -> HandOver:
+    return HandOver(invitation.replica_urls, system_roots=invitation.system_roots)
 
 
 def _is_paused(status: Status) -> bool:
