@@ -37,13 +37,15 @@ async def check_withdrawal(page, url, test_run):
 
 
 async def check_amended_timing(page, url, test_run):
+    round_ms = 4 * test_run.owner.run.manifest.policy.round_ms
+    wait = {"code": "audits", "message": "two audits", "duration_ms": round_ms, "causes": []}
+
     async def add_wait(route):
         response = await route.fetch()
-        wait = {"code": "audits", "message": "two audits", "duration_ms": 60_000, "causes": []}
         reply = await response.json() | {"finality_waiting_for": wait}
         await route.fulfill(response=response, json=reply)
 
-    await issue_orders(test_run.owner, [AmendTiming(*[600_000] * 5)])
+    await issue_orders(test_run.owner, [AmendTiming(*[round_ms] * 5)])
     await page.route("**/v1/status*", add_wait)
     await page.goto(f"{url}/#/")
     await expect(get_section(page, "Progress")).to_contain_text("two audits")
