@@ -29,3 +29,6 @@ anchor is unverified, normally once per start of a replica.
 **Tests.** `test_lagging_follower_does_not_stay_on_wrongly_restored_replicas` in `tests/client/test_restores.py`: 6 of its 16 cases fail without
 the second fix. The two tests after it show when a follower keeps its anchor. On real processes, the aggregator and the referee stayed out
 before, and now return, convict a faulty host and leave a run that replays.
+
+**A bug in the second fix.** Simulator seed 74 showed a restarted replica that answered `check_anchor` with a stale position. Only a serving
+one answers now: `test_replica_that_does_not_serve_checks_no_anchor` in `tests/replica/test_stale_nodes.py`.

@@ -276,3 +276,12 @@ async def test_entry_of_a_later_term_answers_no_proposal(cluster):
     node._leader._planner.leadership_id -= 1
     node._leader._observe_entry(Outcome(None))
     assert proposal.reply is None
+
+
+@simulate()
+async def test_replica_that_does_not_serve_checks_no_anchor(cluster):
+    name = cluster.list_follower_names()[0]
+    cut_off_replica(cluster, name)
+    await asyncio.sleep(5)
+    with pytest.raises(UnavailableError):
+        await call_as_replica(cluster, name, nodes.CHECK_ANCHOR, nodes.AnchorRequest(None))

@@ -90,6 +90,8 @@ class FeedService:
     async def check_anchor(self, request: nodes.AnchorRequest) -> nodes.AnchorReply:
         if request.anchor:
             await self._check_anchor(request.anchor)
+        if not self._log.is_available():
+            raise self._cluster.build_stall_error()
         forks = self._cluster.forks
         is_verified = forks.is_verified()
         is_accepted = is_verified and forks.is_accepted()
