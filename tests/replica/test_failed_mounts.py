@@ -1,6 +1,7 @@
 """Replicas on empty or restored data directories, whose node directories have survived."""
 
 import asyncio
+from contextlib import closing
 from itertools import count
 
 import pytest
@@ -12,10 +13,11 @@ from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Revoke
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor
 from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
-from roundledger.storage.disk import StorageError
+from roundledger.storage.disk import DamagedRecordError, StorageError
 from tests.replica.cluster import ReplicaCluster, ScriptedAggregator, simulate
 from tests.simulation.loop import wait_until
 
@@ -535,3 +537,52 @@ async def test_single_emptied_replica_gives_no_advice_to_delete_its_marker(clust
     assert (
         f"waiting for {dead_name}" in (await cluster.fetch_status(emptied_name)).waiting_for.message
     )
+
+
+@pytest.mark.parametrize("outage_seconds", [1, 60])
+def test_disk_outage_at_the_aggregators_start_admits_no_restored_ledger(
+    monkeypatch, outage_seconds
+):
+    cluster = ReplicaCluster()
+
+    def fail_open(*_, **__):
+        raise StorageError("the volume fails")
+
+    async def run_scenario():
+        backups = copy_images(cluster)
+        await cluster.finalize_rounds(2)
+        await asyncio.sleep(5)
+        restore_without_aggregators(cluster, backups)
+        for index in range(3):
+            monkeypatch.setattr(cluster.disks[f"aggregator-{index}"], "open_file", fail_open)
+            ScriptedAggregator(cluster, index)
+        await asyncio.sleep(outage_seconds)
+        monkeypatch.undo()
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.enroll_participant(9), 10)
+        assert list_problem_codes(cluster, "replica-0") == ["ledger_forked"]
+
+    cluster.run_scenario(run_scenario)
+
+
+def test_read_outage_at_a_replicas_start_does_not_drop_its_anchor(monkeypatch):
+    cluster = ReplicaCluster()
+
+    def fail_read(*_):
+        raise DamagedRecordError("Input/output error")
+
+    async def run_scenario():
+        await cluster.finalize_rounds(1)
+        await asyncio.sleep(5)
+        restart_replicas(cluster, copy_images(cluster))
+        cluster.isolate_nodes(["replica-0"])
+        disk = cluster.disks["replica-0"]
+        expected = read_anchor(disk)
+        with closing(disk.open_file(ANCHOR_FILE_NAME)) as file:
+            monkeypatch.setattr(type(file), "read", fail_read)
+        await asyncio.sleep(5)
+        monkeypatch.undo()
+        await asyncio.sleep(5)
+        assert expected.log_index and cluster.nodes["replica-0"].log._core.log.anchor == expected
+
+    cluster.run_scenario(run_scenario)

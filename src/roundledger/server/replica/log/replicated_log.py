@@ -345,6 +345,9 @@ class ReplicatedLog:
         except MissingRecordsError as error:
             raise build_missing_entry_error(anchor) from error
         try:
+            # The first read may have failed in an outage, whose end `open_log_store` has awaited.
+            if not anchor.log_index and store.initial_state.last_index:
+                anchor = await asyncio.to_thread(read_anchor, self._disk)
             if is_only_copy:
                 self._require_snapshot_entries(store.initial_state.last_index)
             self._require_known_origin(store.initial_state.outline.origin)
