@@ -20,6 +20,9 @@ Another model's reading found two more cases that a removal overtook, and script
 key's abandoned header can outlive its round's finality, [under an earlier leader](dispute-of-abandoned-work.md), and the removal does not list that slot, so no referee could have settled it. A plug-in's
 equivocation would have convicted without its trial. Replicas cannot tell what such a slot read, so they now wait for each one from before the exclusion.
 
-**Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, up to the round in question, and so need a working referee.
+A later independent test acted one step earlier, while the challenge of round 8 was still open: `hand-over --round 7` and a removal succeeded, and the verdict then voided the
+pass of a fake in round 4. Both now also wait for every pending verdict that can disprove a pass, in whichever round.
+
+**Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, and so need a working referee.
 
 **Tests.** `tests/replica/test_due_rechecks.py`, and `test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one` in `tests/ledger/test_takedowns.py`.

@@ -80,13 +80,16 @@ an equally wrong challenger, or in a run without the record.
 **The fix's own wrong convictions**, found by an independent test of plug-ins, by a model that had not written the code. Equal digests overrode a mismatch with every honest
 reference, but left out two inputs. The worker read the Numba cache that an earlier release of a dependency had filled, and a library that `ctypes` loaded was in no package. Each got
 a volunteer convicted, and the second, on a referee and one volunteer, three honest ones. The worker now starts with empty caches, and every file that it maps or that Python opens is
-compared. A plug-in that starts another program gets no record. Leaving out the system's libraries was rejected, because a NumPy may use the system's BLAS.
+compared. That tester then convicted the same volunteers through an equal library that read a differing file with `fopen`. So a plug-in that starts another program, or loads
+compiled code other than Python's, NumPy, SciPy and Numba, gets no record, and is refused as before. Leaving out the system's libraries was rejected, because a NumPy may use the system's BLAS.
 
-**Cost.** `init` of a plug-in starts one more process, which compiles its kernels and reads its packages once. An update of the C library ends the match. A volunteer that has the owner's packages, but whose CPU, or a file that only compiled code opens,
+**Cost.** `init` of a plug-in starts one more process, which compiles its kernels and reads its packages once. An update of the C library ends the match. A volunteer that has the owner's packages, but whose CPU
 changes every reference and no probe of the self-test, used to be refused. It now enrolls and is [convicted](plugin-convictions.md). If the referee has the same fault as such a
 volunteer, the two convict honest hosts.
 
-**What remains.** With other packages, or in a run that was created without the record, the argument above holds, and the machine refuses. In a run with
+That tester advised removing the comparison. It stays, because any three keys could cause the old stop, and the remaining risk needs a fault that no probe shows.
+
+**What remains.** With other packages, with one that only real data makes the plug-in import, or in a run that was created without the record, the argument above holds, and the machine refuses. In a run with
 the record, the owner can end that with a referee and an auditor on the installation of `init`: the convictions leave no fake as a reference.
 
 **Tests.** `tests/referee/test_final_fakes.py` and `tests/integration/test_plugin_packages.py`.

@@ -104,18 +104,19 @@ def start_comparison(tmp_path):
     return find_difference, directory, reply
 
 
-def test_files_outside_the_packages_are_compared(tmp_path, install_plugin):
-    shutil.copy(xxhash._xxhash.__file__, library_path := tmp_path / "libtoy.so")
+def test_file_outside_the_packages_is_compared(tmp_path, install_plugin):
     (table_path := tmp_path / "offsets.txt").write_text("100")
-    install_plugin(
-        f"__import__('ctypes').CDLL('{library_path}') and int(open('{table_path}').read())"
-    )
+    install_plugin(f"int(open('{table_path}').read())")
     find_difference, _, _ = start_comparison(tmp_path)
-    for path in (library_path, table_path):
-        data = path.read_bytes()
-        path.unlink()  # This process has mapped the library.
-        path.write_bytes(data + b" ")
-    assert find_difference().endswith("that `init` used: libtoy.so, offsets.txt")
+    table_path.write_text("100 ")
+    assert find_difference().endswith("that `init` used: offsets.txt")
+
+
+def test_plugin_with_a_compiled_library_is_never_confirmed(tmp_path, install_plugin):
+    shutil.copy(xxhash._xxhash.__file__, library_path := tmp_path / "libtoy.so")
+    install_plugin(f"__import__('ctypes').CDLL('{library_path}') and 100")
+    find_difference, _, _ = start_comparison(tmp_path)
+    assert "no record" in find_difference()
 
 
 def test_cached_kernel_of_another_dependency_confirms_no_result(tmp_path, install_plugin):

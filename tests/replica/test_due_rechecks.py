@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.owner.parent import find_disputed_round
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -17,6 +18,7 @@ from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.training.dataset import count_chunks, hash_chunk
 from tests.client.scenarios import build_decoder_recipe, wait_for_completion
 from tests.ledger.script import build_header
+from tests.referee.scenarios import ManualAuditor
 from tests.referee.test_mistakes import create_audited_cluster
 
 
@@ -32,6 +34,18 @@ async def void_final_passes(cluster, session):
         headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
         command = RecordEquivocation(EquivocationProof(*headers))
         await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
+
+
+def build_takedown(cluster, round_number):
+    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
+    chunks = RemovedChunks((ChunkRange(0, 1),), (hash_chunk(keyed_run.text[: spec.chunk_bytes]),))
+    removal = RemoveData(chunks, (RoundReaders(round_number, (0,)),))
+    return ExcludeData(chunks.ranges, count_chunks(spec) - 1), removal
+
+
+async def submit_order(cluster, number, action):
+    order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
+    await cluster.create_session("owner").call_replica(SUBMIT_ORDER, OrderRequest(order))
 
 
 def test_round_counts_as_disputed_until_its_rechecks_are_complete():
@@ -52,22 +66,40 @@ def test_round_counts_as_disputed_until_its_rechecks_are_complete():
 def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
     monkeypatch.setattr("roundledger.server.replica.leader.rechecks.MAX_PENDING_RECHECKS", 1)
     cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
-    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
-    chunks = RemovedChunks((ChunkRange(0, 1),), (hash_chunk(keyed_run.text[: spec.chunk_bytes]),))
-    removal = RemoveData(chunks, (RoundReaders(3, (0,)),))
-
-    async def submit_order(number, action):
-        order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
-        await cluster.create_session("owner").call_replica(SUBMIT_ORDER, OrderRequest(order))
+    exclusion, removal = build_takedown(cluster, 3)
 
     async def run_scenario():
         await void_final_passes(cluster, cluster.create_session("replica-0"))
-        await submit_order(1, ExcludeData(chunks.ranges, count_chunks(spec) - 1))
+        await submit_order(cluster, 1, exclusion)
         await cluster.wait_for_state(lambda state: state.audits.rechecks)
         with pytest.raises(InvalidRequestError, match="contribution to round 3"):
-            await submit_order(2, removal)
+            await submit_order(cluster, 2, removal)
         cluster.start_node("referee-0")
         await cluster.wait_for_state(lambda state: 3 in state.audits.rechecked_hosts)
-        await submit_order(3, removal)
+        await submit_order(cluster, 3, removal)
+
+    cluster.loop.run(run_scenario())
+
+
+def test_open_challenge_of_a_later_round_can_still_void_earlier_passes():
+    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    exclusion, removal = build_takedown(cluster, 1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.kill_process("referee-0")
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+        await wait_for_completion(cluster)
+        await submit_order(cluster, 1, exclusion)
+        auditor = await ManualAuditor(cluster, 50).enroll()
+        await auditor.open_challenge(3, 0)
+        with pytest.raises(InvalidRequestError, match="can void"):
+            await submit_order(cluster, 2, removal)
+        assert await find_disputed_round(auditor.session, 2)
+        cluster.start_node("referee-0")
+        await cluster.wait_for_state(lambda state: len(state.advisories) == 3)
+        await submit_order(cluster, 3, removal)
+        assert await find_disputed_round(auditor.session, 3) is None
 
     cluster.loop.run(run_scenario())

@@ -58,5 +58,5 @@ async def find_package_difference(
     if names := sorted({name for name, _ in expected.items() ^ actual.items()}):
         return f"these differ from the packages that `init` used: {', '.join(names)}"
     if result != own.result:
-        return "a new process on the CPU, without caches or this environment, gets another result"
+        return "a new process on the CPU gets another result; check the environment and the caches"
     return None

@@ -10,6 +10,8 @@ from enum import StrEnum
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
 from roundledger.client.auditor import (
     Auditor,
     ChallengeOutcome,
@@ -128,6 +130,7 @@ class Participant:
         _configure_session(session, manifest, manifest.policy.round_ms, 0)
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest, download_limit)
+        settings = replace(settings, is_host=settings.is_host and enrollment.invite.body.is_host)
         self._context = ParticipantContext(
             resources, settings, index, signing_key, session, downloader, engine, runner, on_event
         )

@@ -155,8 +155,9 @@ async def find_disputed_round(session: Session, last_round: int) -> int | None:
 async def check_undisputed(session: Session, last_round: int) -> None:
     if round_number := await find_disputed_round(session, last_round):
         raise ConfigurationError(
-            f"a recheck or a challenge of the final round {round_number} is open, so the "
-            "checkpoint may rest on a fake; try again once a referee has settled it"
+            f"a recheck or a challenge of the final round {round_number} is open, or one that "
+            "can void its passes, so the checkpoint may rest on a fake; try again once a referee "
+            "has settled it"
         )
 
 

@@ -8,8 +8,6 @@ from hashlib import file_digest
 from pathlib import Path
 from typing import Any
 
-import psutil
-
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.errors import VerificationError
 
@@ -19,6 +17,18 @@ _IGNORED_PREFIXES = ("__", "_distutils_hack", "_sysconfigdata", "_virtualenv")
 _IGNORED_PATH = re.compile(
     r"^/(proc|sys|dev)/|\.(py|pyc|nbi|nbc)$|\.(dist|egg)-info/|/lib(ssl|crypto)\.so"
 )
+# Python's own compiled modules, and what Numba loads by itself.
+_KNOWN_LIBRARY_PATH = re.compile(
+    r"/(lib-dynload|numpy|numba|llvmlite|scipy|yaml)(\.libs)?/|/librt\.so"
+)
+
+
+def _list_mapped_files() -> set[str]:
+    if sys.platform != "linux":
+        return set()
+    import psutil  # It needs Unix modules, which a volunteer's imports must not.
+
+    return {item.path for item in psutil.Process().memory_maps()}
 
 
 class LoadTracker:
@@ -27,6 +37,7 @@ class LoadTracker:
     def __init__(self) -> None:
         self._opened_paths: set[str] = set()
         self._has_started_program = False
+        self._initial_mapped_paths = _list_mapped_files()
         sys.addaudithook(self._observe_event)
 
     def _observe_event(self, event: str, arguments: tuple[Any, ...]) -> None:
@@ -38,7 +49,11 @@ class LoadTracker:
 
     def hash_packages(self) -> dict[str, Digest]:
         """Return a digest of each top-level package, and of each other mapped or opened file."""
-        if self._has_started_program or not hasattr(psutil.Process, "memory_maps"):
+        mapped_paths = _list_mapped_files()
+        for name in sorted(mapped_paths - self._initial_mapped_paths):
+            if ".so" in Path(name).suffixes and not _KNOWN_LIBRARY_PATH.search(name):
+                raise VerificationError(f"the files that {name} reads are unknown")
+        if self._has_started_program or not mapped_paths:
             raise VerificationError("this process cannot list all files that the program uses")
         names = {name.partition(".")[0] for name in sys.modules} - sys.stdlib_module_names
         files: defaultdict[str, list[tuple[str, Path]]] = defaultdict(list)
@@ -46,7 +61,7 @@ class LoadTracker:
             for name in names - {"roundledger"}:
                 files[name] = [] if name.startswith(_IGNORED_PREFIXES) else _list_files(name)
             packaged = {path.resolve() for items in files.values() for _, path in items}
-            used = [*self._opened_paths, *(item.path for item in psutil.Process().memory_maps())]
+            used = self._opened_paths | mapped_paths
             for path in {Path(name).resolve() for name in used} - packaged:
                 if not _IGNORED_PATH.search(path.as_posix()) and path.is_file():
                     files[path.name].append(("", path))
@@ -55,7 +70,7 @@ class LoadTracker:
                 for name, items in files.items()
                 if items
             }
-        except (OSError, psutil.Error) as error:
+        except OSError as error:
             raise VerificationError(f"cannot read a file that the program uses: {error}") from error
 
 

@@ -158,10 +158,12 @@ class BrowsingService:
             )
             for dispute in self._state.disputes
         )
-        return browsing.DisputesReply(self._state.position, disputes, self._find_recheck_round())
+        key = "recheck_round", self._voided_passes.is_current()
+        recheck_round = self._applier.memoize(key, self._find_recheck_round)
+        return browsing.DisputesReply(self._state.position, disputes, recheck_round)
 
     def _find_recheck_round(self) -> int | None:
-        if not self._voided_passes.is_current():
+        if not self._voided_passes.is_current() or self._voided_passes.may_void_more():
             return 1 if self._state.audits.draws_at_acceptance else None
         return min((number for number, _ in self._voided_passes.list_due_rechecks()), default=None)
 

@@ -116,6 +116,11 @@ class WriteService:
             elif isinstance(action, RemoveData):
                 await self._voided_passes.wait_until_current()
                 check_pending_rechecks(self._state, action, self._voided_passes.list_due_rechecks())
+                if self._voided_passes.may_void_more():
+                    raise RejectedCommandError(
+                        "a pending verdict can void passes, whose rechecks would need the data; "
+                        "try again later"
+                    )
             return command
 
         async with self._limiter.track_request(None) as tracked:

@@ -3,6 +3,8 @@
 import asyncio
 from typing import NoReturn
 
+from roundledger.ledger.audits.hooks import list_liable_auditors
+from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
@@ -94,6 +96,26 @@ class VoidedPasses:
             for contribution in contributions
             if (round_number, contribution.host_index) not in settled
         ]
+
+    def may_void_more(self) -> bool:
+        """Return whether a pending verdict can disprove a pass, which voids its signer's others."""
+        state = self._state
+        if not state.audits.draws_at_acceptance:
+            return False
+        struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
+        if any(item.auditor_indexes for item in state.disputes) or any(
+            item.finding is None and list_liable_auditors(state, item) for item in struck
+        ):
+            return True
+        due_slots = set(self.list_due_rechecks())
+        convictions = (
+            find_conviction(state, index, round_number)
+            for round_number, contributions in self.group_by_round().items()
+            for item in contributions
+            if (round_number, item.host_index) in due_slots
+            for index in item.auditor_indexes + item.uncounted_indexes
+        )
+        return not all(item and includes_false_pass(state, item) for item in convictions)
 
     def is_current(self) -> bool:
         return self._scanned_causes == self._list_causes()
