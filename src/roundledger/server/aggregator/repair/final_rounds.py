@@ -82,6 +82,8 @@ class HistoryKeeper:
         self.failures = self._retries.failures
         # Rounds that last failed before this member had derived them.
         self._underived_rounds: set[int] = set()
+        # By failed round: the objects in its upload segment when its latest attempt began.
+        self._object_counts: dict[int, int] = {}
 
     async def recover(self) -> None:
         store, history = self._store, self._store.history
@@ -130,7 +132,7 @@ class HistoryKeeper:
             )
 
     def _select_batch(self) -> list[int]:
-        """Prefer the rounds that a replay needs, then the newest, then the oldest failures."""
+        """Prefer the rounds that a replay needs, then re-executed, new and failed ones."""
         store, final_round = self._store, self._store.ledger.require_final_round()
         store.incomplete_rounds.update(
             range(self.listed_round + 1, final_round + 1),
@@ -145,14 +147,21 @@ class HistoryKeeper:
                 is_derived and number in self._underived_rounds
             )
             attempt_ms = 0 if is_urgent else self._retries.get_attempt_ms(number)
+            if not is_urgent and self._has_new_objects(number):
+                attempt_ms = -2  # Ahead of the rounds without an attempt.
             return not is_urgent, attempt_ms, is_derived, abs(number - derived_round)
 
         due_rounds = filter(self._retries.is_due, store.incomplete_rounds)
         return nsmallest(self._batch_size, due_rounds, key=rank_round)
 
+    def _has_new_objects(self, round_number: int) -> bool:
+        count = self._object_counts.get(round_number)
+        return count is not None and len(self._store.rounds.list_digests(round_number)) > count
+
     async def _try_round(self, round_number: int, temporary_name: str) -> None:
         store, is_derived = self._store, round_number <= self._get_derived_round()
         self._underived_rounds.discard(round_number)
+        self._object_counts[round_number] = len(store.rounds.list_digests(round_number))
         try:
             async with store.history.lock_round(round_number):
                 await self._complete_round(round_number, temporary_name)
@@ -168,6 +177,7 @@ class HistoryKeeper:
                 self._underived_rounds.add(round_number)
         else:
             self.failures.pop(round_number, None)
+            del self._object_counts[round_number]
             store.incomplete_rounds.discard(round_number)
             store.irreparable_rounds.discard(round_number)
             store.sum_only_rounds.discard(round_number)
