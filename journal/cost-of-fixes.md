@@ -30,6 +30,31 @@ The median is now 11% higher, and all four pairs were slower. No fix was timed a
 | df44774 | 0.984, 0.981 | 0.986, 0.983 | 124, 120 | 4.5, 4.4 | 0.12, 0.06 | 16.5, 16.4 |
 | 45f7065 | 0.950, 0.927 | 0.966, 0.942 | 871, 816 | 5.7, 6.0 | 0.12, 0.21 | 18.5, 18.2 |
 
-The stalls are gone, but goodput is 0.03 to 0.05 lower than the release's, and misses the target of 0.97. The cause of the
-remainder was not isolated. One untested guess is the auditor's second execution before a challenge, which delays each conviction.
+The stalls are gone, but goodput is 0.03 to 0.05 lower than the release's, and misses the target of 0.97.
+
+### Which fixes cost it
+
+The same fleet ran for 40 rounds, with all six convictions and both leader failures, which therefore weigh 2.5 times as much.
+Rows 1 and 2 alternated on one idle machine with 32 cores, and rows 3 and 4 on another.
+
+| | Code | Goodput | Due slots lost, of 21,660 | Round lengths lost per conviction, mean of 18 |
+|---|---|---|---|---|
+| 1 | df44774 | 0.967, 0.952, 0.965 | 54, 67, 49 | 0.25 |
+| 2 | 5539068, with a fused call counted as several steps | 0.901, 0.900, 0.922 | 58, 47, 47 | 0.66 |
+| 3 | 5539068, without the second execution before a challenge | 0.907, 0.919, 0.942 | 597, 447, 482 | 0.38 |
+| 4 | 5539068 | 0.908, 0.877, 0.841 | 358, 405, 285 | 0.83 |
+
+- **The lost slots come from [counting a fused call as one step](missed-rounds-of-fast-hosts.md).** One call computes four of this
+  decoder's five steps, and no real device can leave it. The load test's paced device of df44774 could, so its figure was too good.
+  A straggler now blocks its device four times as long, and a slow host cannot abandon its slot when a rollback restarts the round.
+- **The lost time comes mostly from the second execution (K6).** It delays a challenge by one execution, or until the auditor's own
+  slot is computed. Without it, one transient error convicts an honest auditor, so it stays.
+- The median turnaround is 0.18 to 0.21 s in row 2, against 0.10 s in row 1, at 11% more CPU time. That was not isolated.
+
+The host of rows 3 and 4 was contended in the first two runs of row 3 and the first of row 4.
+
+Two wrong guesses: the hosts' reads of exclusions were rare here, because the hosts of one fleet process share them; and a host that
+lost twelve rounds in a row had only drawn a straggler's time of 314 s. Giving the second execution the priority of a dispute was
+tried with 66 hosts on a loaded machine, where two seeds resolved nothing, and was not kept.
+
 The rollback benchmark and 6,000 hosts were not measured again.
