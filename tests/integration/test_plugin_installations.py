@@ -146,6 +146,16 @@ def test_volunteer_that_loads_a_changed_file_late_is_not_convicted(
         assert volunteer.get_exit_status() is None
 
 
+@pytest.mark.parametrize("file_name", ["toy/lazy.py", "toy/nested/__init__.py"])
+def test_change_between_the_import_and_the_guard_is_noticed(tmp_path, install_package, file_name):
+    site = install_package(LOADERS[file_name])
+    import_release("toy")
+    write_offset(site / file_name, 200)
+    compute_slot = start_guarded_program(tmp_path)
+    with pytest.raises(VerificationError, match="no result is signed"):
+        compute_slot()
+
+
 def test_changed_module_is_not_executed(tmp_path, install_package):
     site = install_package(LOADERS["toy/lazy.py"])
     compute_slot = start_guarded_program(tmp_path)
