@@ -12,7 +12,8 @@
 **Open.** On another computer, the last one remains, and its test is expected to fail. Only the volunteers then know the lost generation, and a lower one looks to them
 exactly like a replaced key. A rotation after that time works, as does deleting their `*.generations`.
 
-**Cost.** Submitting a removal needs every aggregator, as signing it does.
+**Cost.** Submitting a removal needs one member of each aggregator group. The first version asked every member, and so failed
+while one was down, which `tests/integration/test_takedown.py` showed.
 
 | Lead | Why nothing changed |
 |---|---|

@@ -246,7 +246,7 @@ class TakedownPlanner:
                     "repeat `roundledger data remove`"
                 )
             if not is_applied:  # The updates can have been lost since the order was signed.
-                await self._require_stored_updates(RoundNumber(item.round_number))
+                await self._require_stored_updates(RoundNumber(item.round_number), asks_all=False)
 
     async def build_removal(self) -> RemoveData:
         """Raise unless every round that read an excluded chunk is final and can be replayed.
@@ -292,28 +292,32 @@ class TakedownPlanner:
         verdicts += [(item.log_index, item.slot) for item in incidents.advisories]
         return sorted({index for index, slot in verdicts if removal.includes_slot(slot)})
 
-    async def _require_stored_updates(self, round_number: RoundNumber) -> None:
+    async def _require_stored_updates(
+        self, round_number: RoundNumber, asks_all: bool = True
+    ) -> None:
+        """Without `asks_all`, any member answers for its group, so a minority may be down."""
         commit = (await self._reader.fetch_round(round_number)).summary.commit
         if commit is None or not commit.contribution_count:
             return
         for stripe_index, result in enumerate(commit.results):
             fields = stripe_index, round_number, result.aggregate
-            for name in self._manifest.list_group_names(stripe_index):
+            group = self._manifest.list_group_names(stripe_index)
+            for names in [[name] for name in group] if asks_all else [group]:
                 with suppress(NotFoundError):
-                    await self._probe_blocks(name, GET_UPDATES, UpdatesRead(*fields, max_bytes=1))
+                    await self._probe_blocks(names, GET_UPDATES, UpdatesRead(*fields, max_bytes=1))
                     continue
                 try:
-                    await self._probe_blocks(name, GET_SUM, ObjectRead(*fields, max_bytes=1))
+                    await self._probe_blocks(names, GET_SUM, ObjectRead(*fields, max_bytes=1))
                 except NotFoundError as error:
                     raise ConfigurationError(
-                        f"{name} has neither the updates of round {round_number} nor their sum, so "
-                        f"replay needs the excluded data to recompute them: {error}"
+                        f"{' or '.join(names)} has neither the updates of round {round_number} nor "
+                        f"their sum, so replay needs the excluded data to recompute them: {error}"
                     ) from error
 
     async def _probe_blocks(
-        self, name: str, endpoint: Endpoint[_ReadT, ByteRange], request: _ReadT
+        self, names: Sequence[str], endpoint: Endpoint[_ReadT, ByteRange], request: _ReadT
     ) -> None:
         """To serve one byte, a member verifies the whole archive object that holds it."""
-        total_bytes = (await self._session.call([name], endpoint, request)).total_bytes
+        total_bytes = (await self._session.call(names, endpoint, request)).total_bytes
         for offset in range(ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
-            await self._session.call([name], endpoint, replace(request, offset=offset))
+            await self._session.call(names, endpoint, replace(request, offset=offset))
