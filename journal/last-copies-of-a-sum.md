@@ -19,6 +19,8 @@ But an irreparable round stays incomplete, and scrubbing and copying covered onl
 | It still stayed above 0 if the lost updates had read removed data, as an independent test of the servers found | Real processes | A member stops waiting for copies that neither its peers nor the archive have |
 | Two new members never stored the round, because one peer's index was not enough and the archive had none | Simulated nodes | One is enough once the round is irreparable |
 
+**Still lost.** If only one member has the backup, and its disk is discarded before anybody has noticed the archive's loss, no copy remains. That follows from reading, and is the [known loss](archived-round-backups.md) of short disks.
+
 **Cost.** A replacement without the space for its peers' backups downloads those rounds once, and is incomplete while the archive is down.
 
 **Tests.** `tests/aggregator/test_last_backups.py`.

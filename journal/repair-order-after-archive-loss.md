@@ -7,6 +7,9 @@
 **Partial fix.** A round whose upload segment has gained an object since its latest attempt now comes before those.
 
 **Still open.** `export` exited with 5 in two further runs, 65 and 71 s after the loss. Re-execution starts after three attempts, which all lost rounds take in turn, and a read gives its round no priority.
-No attempt was made to add one. Repeating `export` resumes it.
+Repeating `export` resumes it.
+
+An attempt gave requested rounds their first three attempts at once. The simulated test passed, but in two runs of real processes on a busy machine, `export` then failed after 17 s, so it was undone.
+A likely cause is that `export` asks for many rounds at once, and the peers' repairs use the same request.
 
 **Tests.** `tests/aggregator/test_repair_order.py`.
