@@ -11,4 +11,4 @@ completed, and the seed passed every other check.
 **Fix.** The simulator's recorder omits that refusal only if the faulty node gave this header to this client, and its signature really is wrong.
 Accepting such a challenge, or refusing a genuine one, still fails.
 
-**Test.** That seed.
+**Test.** `test_wrong_value_does_no_harm` in `tests/simulation/test_seeds.py`. Later changes shifted that seed's schedule, so it also has seed 49 for this field, which fails without the fix.

@@ -43,53 +43,43 @@ In one run the hosts fake with V, and the referee and a challenger are correct. 
 
 Only the owner knows which release is meant.
 
-## The owner's packages
+## Failed attempt: the owner's packages
 
-That argument shows that the *ledger* cannot decide, and it was wrongly taken for a proof that nothing can. The owner can say which release is meant, before
-any volunteer has a key. `init` now hashes every package that a fresh process imports for the self-test, and the replicas serve the digests. A machine
-that reproduces no reference passes if such a process has the same packages there, and confirms its result of one reference.
+That argument shows only that the *ledger* cannot decide. So `init` recorded a digest of every package that a fresh process imports for the self-test, and the
+replicas served the record. A machine that reproduced no reference passed if such a process had the same packages there, and confirmed its result of one reference.
+A referee also needed a party of a dispute with its result. The original case passed, and on real processes one honest volunteer got three colluders convicted.
 
-| Part | Reason |
+Independent tests by models that had not written the code then made it convict honest volunteers, whom the earlier code had left alone:
+
+| Input that the record missed | Result | Response |
+|---|---|---|
+| A Numba cache that an earlier release of a dependency had filled | The volunteer was convicted | Empty caches |
+| A library that `ctypes` loads | With it on the referee and one volunteer, all three honest ones were | Digests of every mapped or opened file |
+| A file that such a library reads with `fopen` | The same | No record for a plug-in with compiled code |
+| An optional package that only real data imports, and that the machine lacks | The same | None |
+| `PYTHONOPTIMIZE`; a settings file that `runpy` executes | The volunteer was convicted | None |
+
+A list of what a self-test loads cannot show what is absent on another path. The comparison overrode the only direct evidence, a mismatch with every reference, and
+so turned a wait into wrong convictions. It was removed; commit 2cfb932 has its last version. The wrong guess was that each hole was the last one.
+
+| Not built | Why |
 |---|---|
-| A new process, which executes the reference | The running one may have loaded older files, and a real slot may import more than the self-test |
-| Hardly any environment variables | One could select another code path in a library |
-| File contents, not versions | An editable or patched dependency keeps its version |
-| The referee must also have reproduced a party's result in a dispute | Equal packages do not cover the CPU, or a file outside them. One such machine alone must not convict every host |
-| The comparison only after a mismatch | Requiring it of everybody would exclude every other platform |
-
-| Rejected | Why |
-|---|---|
-| A field of the manifest | Every released volunteer and verifier would refuse the run. `program_digest` has no free bytes |
 | Trusting a plug-in that imports only NumPy | NumPy's release is a dependency like any other |
 | The owner's results of round 1 | Colluders would start in round 2 |
 | A volunteer compares itself with the referee | A wrong referee would admit wrong volunteers, whose work is then its reference |
 
-**Two further stalls**, found by the model that wrote this fix:
+The owner's remedy stays a successor from an earlier checkpoint, which it needs anyway: every later one rests on final fakes.
 
-- The test on real processes admitted the volunteer, but convicted nobody in 240 s. The first version counted only a reproduced challenge, and the colluders' own
-  challenges came first. During a mismatch the referee also repeated each case after one round length, with nine executions, ahead of every later case: a simulated
-  cluster counted 10 trials in 10 rounds. A case now waits for the check without executing, and a disputed header counts too.
-- Once the colluders were convicted of equivocation, no final contribution was audited any more. The check then tried no other reference, and
-  the earlier mismatch stayed until a restart, although an honest host had 16 rounds waiting. After a failed check, the non-final references now count by themselves.
+## Fixes from that work
 
-**A wrong conviction**, found by the same model. Before the first final round there was no reference, and that passed the check. On real processes, a referee with
-another dependency convicted the only, honest host in round 1. It now needs a passed contribution, a party of a dispute with its result, or the owner's packages. Requiring the
-last two together was rejected: a referee on another platform would then stop a run whose first host cheats. So that early, a wrong referee still convicts beside
-an equally wrong challenger, or in a run without the record.
+The model that wrote the attempt found these.
 
-**The fix's own wrong convictions**, found by an independent test of plug-ins, by a model that had not written the code. Equal digests overrode a mismatch with every honest
-reference, but left out two inputs. The worker read the Numba cache that an earlier release of a dependency had filled, and a library that `ctypes` loaded was in no package. Each got
-a volunteer convicted, and the second, on a referee and one volunteer, three honest ones. The worker now starts with empty caches, and every file that it maps or that Python opens is
-compared. That tester then convicted the same volunteers through an equal library that read a differing file with `fopen`. So a plug-in that starts another program, or loads
-compiled code other than Python's, NumPy, SciPy and Numba, gets no record, and is refused as before. Leaving out the system's libraries was rejected, because a NumPy may use the system's BLAS.
+- **A wrong conviction.** Before the first final round there was no reference, and that passed the check. On real processes, a referee with another dependency
+  convicted the only, honest host in round 1. It must now have reproduced a header or a challenge first. A challenge counts that early, or a run whose first host cheats would stop; so a wrong
+  referee still convicts beside an equally wrong challenger until a round is final. The cost: a run with only cheating hosts from its start waits for an auditor.
+- **A mismatch outlived its references.** Once the colluders were convicted of equivocation, no final contribution was audited any more. The check then tried no other
+  reference, although an honest host had 16 rounds waiting. After a failed check, the non-final references now count by themselves.
+- **Waiting cases starved later ones.** During a mismatch the referee repeated each case after one round length, with nine executions: a simulated cluster counted
+  10 trials in 10 rounds. A case now waits for the check without executing.
 
-**Cost.** `init` of a plug-in starts one more process, which compiles its kernels and reads its packages once. An update of the C library ends the match. A volunteer that has the owner's packages, but whose CPU
-changes every reference and no probe of the self-test, used to be refused. It now enrolls and is [convicted](plugin-convictions.md). If the referee has the same fault as such a
-volunteer, the two convict honest hosts.
-
-That tester advised removing the comparison. It stays, because any three keys could cause the old stop, and the remaining risk needs a fault that no probe shows.
-
-**What remains.** With other packages, with one that only real data makes the plug-in import, or in a run that was created without the record, the argument above holds, and the machine refuses. In a run with
-the record, the owner can end that with a referee and an auditor on the installation of `init`: the convictions leave no fake as a reference.
-
-**Tests.** `tests/referee/test_final_fakes.py` and `tests/integration/test_plugin_packages.py`.
+**Tests.** `tests/referee/test_final_fakes.py` and `tests/integration/test_first_conviction.py`.

@@ -114,25 +114,6 @@ def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
 
 
 @pytest.mark.usefixtures("plugin_referee")
-def test_packages_of_init_convict_nobody_without_a_challenger_of_the_same_result():
-    cluster = create_audited_cluster(3)
-
-    async def run_scenario():
-        cluster.start_nodes()
-        for index in range(3):
-            cluster.start_participant(index)
-        await cluster.wait_for_state(lambda state: state.final_round)
-        evaluator = cluster.nodes["referee-0"]._evaluator
-        evaluator.resources.program = corrupt_operation(evaluator.resources.program, 1, 0)
-        evaluator.find_package_difference = AsyncMock(return_value=None)
-        await asyncio.sleep(10 * ROUND_MS / 1000)
-        assert "program_mismatch" in list_problems(cluster)
-
-    cluster.loop.run(run_scenario())
-    assert not cluster.observer.state.convictions
-
-
-@pytest.mark.usefixtures("plugin_referee")
 def test_honest_host_ends_a_mismatch_after_a_conviction_has_voided_every_reference():
     cluster = create_audited_cluster(1)
 
@@ -183,22 +164,16 @@ def test_case_that_waits_for_a_reference_is_not_executed_again():
 
 
 @pytest.mark.usefixtures("plugin_referee")
-@pytest.mark.parametrize("evidence", ["packages", "host", "auditor"])
+@pytest.mark.parametrize("evidence", ["host", "auditor"])
 def test_first_conviction_before_any_final_round_waits_for_evidence(evidence):
     cluster = create_audited_cluster(1)
 
     async def run_scenario():
         cluster.start_nodes()
-        find_difference = AsyncMock(return_value="numpy differs")
-        cluster.nodes["referee-0"]._evaluator.find_package_difference = find_difference
         cluster.start_participant(0, behaviors=[CorruptOperation()])
         await cluster.wait_for_state(lambda state: state.head_round > 1 or state.convictions)
         assert not cluster.observer.state.convictions
-        if evidence == "packages":
-            find_difference.return_value = None
-        else:
-            is_host = evidence == "host"
-            cluster.start_participant(1, is_host=is_host, is_auditor=not is_host)
+        cluster.start_participant(1, is_host=evidence == "host", is_auditor=evidence == "auditor")
         return await wait_for_offences(cluster, 1)
 
     assert list(cluster.loop.run(run_scenario())) == [0]
@@ -246,7 +221,7 @@ def test_referee_draws_any_host_of_the_latest_round():
 
 @pytest.mark.xfail(
     strict=True,
-    reason="it lacks the packages that init used",
+    reason="a wrong installation sees the same ledger",
     raises=AssertionError,
 )
 def test_correct_installation_passes_although_every_audited_contribution_is_fake():

@@ -28,15 +28,10 @@ from roundledger.client.events import (
     RequestFailed,
 )
 from roundledger.client.host import Host
-from roundledger.client.package_check import find_package_difference
 from roundledger.client.polling import DutyPoller
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.reader import Reader
-from roundledger.client.reference import (
-    Reference,
-    ReferenceMismatchError,
-    verify_against_references,
-)
+from roundledger.client.reference import ReferenceMismatchError, verify_against_references
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.restores import LedgerRestoredError, RestoreWatcher
 from roundledger.client.runner import ProgramRunner, SlotRunner
@@ -299,13 +294,6 @@ class Participant:
             runner = ProgramRunner(context.resources.program, context.engine)
             return await runner.execute_slot(slot, *inputs)
 
-        async def find_difference(own: Reference) -> str | None:
-            resources, load = context.resources, partial(load_inputs, own.slot, own.stripe_weights)
-            inputs = await context.retry_computation(load)
-            return await find_package_difference(
-                context.run, reader, resources.program, own, inputs, resources.round_ms
-            )
-
         reader = Reader(context.session)
         while True:
             try:
@@ -313,13 +301,7 @@ class Participant:
                 if status.is_run_complete and not is_required:
                     return  # It assigns no work, and this may be its successor's release.
                 self._is_release_known = await verify_against_references(
-                    context.run,
-                    reader,
-                    status.final_round,
-                    execute_slot,
-                    find_difference=None
-                    if is_built_in(context.run.manifest.recipe.program.name)
-                    else find_difference,
+                    context.run, reader, status.final_round, execute_slot
                 )
                 return
             except EpochSupersededError:  # A rollback between two reads.

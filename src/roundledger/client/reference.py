@@ -32,7 +32,7 @@ class ReferenceMismatchError(ConfigurationError):
 
 
 class Reference(NamedTuple):
-    """A result of a slot, with the base on which to execute it."""
+    """A result that a participant has signed."""
 
     slot: Slot
     stripe_weights: tuple[Digest, ...]
@@ -97,44 +97,33 @@ async def verify_against_references(
     *,
     is_referee: bool = False,
     needs_evidence: bool = False,
-    find_difference: Callable[[Reference], Awaitable[str | None]] | None = None,
 ) -> bool:
-    """Return whether this machine passes, which it cannot without a reference.
+    """Return whether a reference matches, or raise `ReferenceMismatchError`.
 
-    If no audited final contribution matches, one of `fallbacks` may instead. Otherwise
-    `find_difference` must confirm one of this machine's results, or this raises
-    `ReferenceMismatchError`. With `needs_evidence`, both apply without a final one too.
+    If no final contribution matches, one of `fallbacks` may instead. If none exists, nothing is
+    raised, and `fallbacks` are tried only with `needs_evidence`.
     """
-    own_results = []
 
     async def is_reproduced(reference: Reference) -> bool:
         execution = await execute_slot(reference.slot, reference.stripe_weights)
-        result = execution.compute_result(run.run_id, reference.slot)
-        own_results.append(reference._replace(result=result))
-        return result == reference.result
+        return execution.compute_result(run.run_id, reference.slot) == reference.result
 
+    mismatches = []
     async for reference in _iterate_references(run, reader, final_round, is_referee):
         if await is_reproduced(reference):
             return True
-    if not ((mismatch_count := len(own_results)) or needs_evidence):
+        slot = reference.slot
+        mismatches.append(f"host {slot.host_index} in final round {slot.round_number}")
+    if not (mismatches or needs_evidence):
         return False
     for reference in fallbacks:
         if await is_reproduced(reference):
             return True
-    difference = None
-    if (
-        find_difference
-        and own_results
-        and not (difference := await find_difference(own_results[0]))
-    ):
-        return True
-    if not mismatch_count:
+    if not mismatches:
         return False
-    slot = own_results[0].slot
     raise ReferenceMismatchError(
-        f"this machine does not reproduce any of {mismatch_count} audited contributions, such as "
-        f"that of host {slot.host_index} in final round {slot.round_number}; "
-        + (f"{difference}; " if difference else "")
-        + f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
+        f"this machine does not reproduce any of {len(mismatches)} audited contributions, such as "
+        f"that of {mismatches[0]}; "
+        f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
         "started. If it is installed, colluders have finalized those as fakes"
     )

@@ -7,28 +7,23 @@ import ctypes
 import os
 import signal
 import sys
-from collections.abc import Iterable
 from contextlib import suppress
 from typing import BinaryIO
-
-from msgspec import field
 
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import Buffer, Message, decode, encode
+from roundledger.protocol.encoding import Message, decode, encode
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.installed_programs import import_release, verify_installed_program
-from roundledger.storage.loaded_packages import LoadTracker
 from roundledger.training.aggregation import deserialize_weights
-from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indexes
-from roundledger.training.exclusions import MappedDataset, apply_exclusions
+from roundledger.training.dataset import DatasetChunk, PartialDataset
+from roundledger.training.exclusions import apply_exclusions
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
-from roundledger.training.graph import serialize_value
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
 from roundledger.training.self_test import Probe
@@ -44,8 +39,6 @@ class Setup(Message, frozen=True):
 
     manifest: AnyManifest
     device: str
-    # Needed for `HashPackages`.
-    tracks_files: bool = False
 
 
 class ExecuteSlot(Message, frozen=True, tag=True):
@@ -74,11 +67,7 @@ class ProbeSlot(Message, frozen=True, tag=True):
     slot_index: int
 
 
-class HashPackages(Message, frozen=True, tag=True):
-    """The reply has the `packages` that the earlier tasks have imported."""
-
-
-Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot | HashPackages
+Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot
 
 
 class WorkerRequest(Message, frozen=True):
@@ -90,18 +79,6 @@ class WorkerReply(Message, frozen=True):
     error: str | None = None
     # As in `ExecutionFailedError`.
     is_program_defect: bool = False
-    packages: dict[str, Digest] = field(default_factory=dict)
-
-
-def build_slot_task(
-    run_id: Digest, program: Program, slot: Slot, weights: Weights, dataset: Dataset
-) -> tuple[ExecuteSlot, Iterable[Buffer]]:
-    """Return the task that executes `slot`, and the frames that follow it."""
-    byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
-    chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
-    exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
-    task = ExecuteSlot(run_id, slot, weights.stripe_digests, chunks, exclusions)
-    return task, map(serialize_value, weights.get_stripes() if program.reads_weights else ())
 
 
 def _read_exactly(byte_count: int) -> bytes:
@@ -138,14 +115,12 @@ def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, .
 
 def _serve_requests(replies: BinaryIO) -> None:
     setup = decode(_read_frame(), Setup)
-    tracker = LoadTracker() if setup.tracks_files else None
     import_release(setup.manifest.recipe.program.name)
     program = load_program(setup.manifest.recipe, setup.device)
     while True:
         try:
             task = decode(_read_frame(), WorkerRequest).task
-            packages = tracker.hash_packages() if tracker and isinstance(task, HashPackages) else {}
-            reply = WorkerReply(_perform_task(setup, program, task), packages=packages)
+            reply = WorkerReply(_perform_task(setup, program, task))
         except RoundledgerError as error:
             is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect
             reply = WorkerReply(error=str(error), is_program_defect=is_defect)

@@ -161,7 +161,7 @@ def create_run(
         program_digest=compute_installed_digest(load_program(recipe)),
     )
     decode(encode(manifest), ManifestV2)  # Only decoding checks the limits of the fields.
-    program_packages = verify_plugin(manifest)
+    verify_plugin(manifest)
     fingerprints: list[Fingerprint] = []
     if predecessor:
         successor = Successor(settings, placement, recipe, _open_dataset(recipe, shards_path, text))
@@ -199,8 +199,6 @@ def create_run(
         if recipe.shards:
             shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
-        for name in manifest.list_replica_names() if program_packages else ():
-            staged.get_node_directory(name).write_program_packages(run, program_packages)
         hosts = {node.name: node.host for node in placement.nodes}
         # The same owner key certifies both runs of a hand-over.
         revoked = predecessor.owner.directory.read_revocations() if predecessor else frozenset()

@@ -7,10 +7,8 @@ from contextlib import AsyncExitStack
 from roundledger.client.worker import ProbeSlot, Setup, VerifyProgram
 from roundledger.client.worker_process import WorkerProcess
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
-from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.registry import is_built_in
 
 PROCESS_COUNT = 6
@@ -19,25 +17,11 @@ MAX_SLOT_COUNT = 256
 MAX_DURATION_MS = 20_000
 
 
-def verify_plugin(manifest: Manifest) -> dict[str, Digest]:
-    """Raise unless processes with different hash seeds get equal results from the program.
-
-    Return the digests of the packages that a plug-in imports.
-    """
-    if is_built_in(manifest.recipe.program.name):
-        return {}
-    with ThreadPoolExecutor(1) as pool:  # The caller's thread may be running an event loop.
-        pool.submit(asyncio.run, _compare_processes(manifest)).result()
-        return pool.submit(asyncio.run, _hash_packages(manifest)).result()
-
-
-async def _hash_packages(manifest: Manifest) -> dict[str, Digest]:
-    async with WorkerProcess.open_isolated(Setup(manifest, "cpu")) as worker:
-        try:
-            await worker.call(VerifyProgram())
-            return await worker.hash_packages()
-        except ExecutionFailedError:
-            return {}  # It needs an environment variable, or its files are not readable.
+def verify_plugin(manifest: Manifest) -> None:
+    """Raise unless processes with different hash seeds get equal results from the program."""
+    if not is_built_in(manifest.recipe.program.name):
+        with ThreadPoolExecutor(1) as pool:  # The caller's thread may be running an event loop.
+            pool.submit(asyncio.run, _compare_processes(manifest)).result()
 
 
 async def _compare_processes(manifest: Manifest) -> None:

@@ -10,7 +10,6 @@ from roundledger.network.peer_handshake import PeerIdentity
 from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import BeaconChain
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
@@ -31,7 +30,6 @@ from roundledger.storage.settings_files import format_settings, read_settings
 
 MANIFEST_FILE = "manifest.bin"
 INVITES_FILE = "keys/invites.bin"
-PACKAGES_FILE = "program-packages.bin"
 SERVER_IDENTITY_FILE = "keys/server.pem"
 
 
@@ -134,16 +132,6 @@ class NodeDirectory:
             return {}
         invites = read_record_file(path, "invites", list[InheritedInvite], is_secret=True)
         return {item.invite.body.participant_index: item for item in invites}
-
-    def write_program_packages(self, run: Run, packages: dict[str, Digest]) -> None:
-        write_record_file(self.path / PACKAGES_FILE, "packages", (run.run_id, packages))
-
-    def read_program_packages(self, run: Run) -> dict[str, Digest]:
-        """A directory that was installed over an earlier run's can still have that run's file."""
-        if not (path := self.path / PACKAGES_FILE).exists():
-            return {}
-        run_id, packages = read_record_file(path, "packages", tuple[Digest, dict[str, Digest]])
-        return packages if run_id == run.run_id else {}
 
     def read_peer_identity(self, run: Run, node_name: str) -> PeerIdentity:
         identity = read_file(self.peer_identity_path, MAX_RECORD_FILE_BYTES, is_secret=True)

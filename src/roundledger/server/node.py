@@ -7,7 +7,6 @@ from typing import Any, Protocol
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
@@ -39,8 +38,6 @@ class NodeContext:
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
     # By participant index. Only a replica of a successor run has any.
     inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
-    # See `RunReply`. Only a replica has any.
-    program_packages: dict[str, Digest] = field(default_factory=dict)
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4

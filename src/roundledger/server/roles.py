@@ -32,11 +32,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
-            context = replace(
-                context,
-                inherited_invites=_read_own_invites(directory, context.run),
-                program_packages=directory.read_program_packages(context.run),
-            )
+            context = replace(context, inherited_invites=_read_own_invites(directory, context.run))
             return Replica(context, config.settings.replica, keys, beacons)
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)

@@ -44,8 +44,6 @@ class RunReply(Reply, frozen=True):
     manifest: SignedManifest
     # The base URL at which clients reach each node, by node name.
     node_urls: dict[str, str]
-    # By name: the digest of each package that a plug-in imported during `init`.
-    program_packages: dict[str, Digest] | None = None
 
 
 class Blocker(Message, frozen=True):

@@ -5,12 +5,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Protocol
 
-from roundledger.client.worker import Setup, Task, VerifyProgram, VerifyProof, build_slot_task
-from roundledger.client.worker_process import (
-    MIN_WORKER_TIMEOUT_MS,
-    WORKER_TIMEOUT_ROUNDS,
-    WorkerProcess,
-)
+from roundledger.client.worker import ExecuteSlot, Setup, Task, VerifyProgram, VerifyProof
+from roundledger.client.worker_process import WorkerProcess
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -19,14 +15,19 @@ from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.training.dataset import Dataset
+from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.exclusions import MappedDataset
 from roundledger.training.execution import ExecutionFailedError
+from roundledger.training.graph import serialize_value
 from roundledger.training.program import Program
 from roundledger.training.registry import is_built_in
 from roundledger.training.weights import Weights
 
 # The first process starts this late, so that it does not compete with the cluster's own start.
 WARM_UP_DELAY_MS = 10_000
+# A worker that hangs would hold finality. Each expiry doubles the timeout, for a slow machine.
+WORKER_TIMEOUT_ROUNDS = 16
+MIN_WORKER_TIMEOUT_MS = 600_000
 
 
 class Confirmer(Protocol):
@@ -58,7 +59,6 @@ class ProcessConfirmer:
         self._permits = asyncio.Semaphore(settings.max_reexecutions)
         self._idle_workers: list[WorkerProcess] = []
         self.round_ms = run.manifest.policy.round_ms
-        # Each expiry doubles the timeout, for a slow machine.
         self._min_timeout_ms = MIN_WORKER_TIMEOUT_MS
 
     async def run(self) -> None:
@@ -74,8 +74,13 @@ class ProcessConfirmer:
     async def execute_slot(
         self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, worker_index: int
     ) -> SlotResult:
-        task, stripes = build_slot_task(self._run_id, program, slot, weights, dataset)
-        return SlotResult(*await self._call_worker(task, stripes, worker_index))
+        byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
+        chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
+        exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
+        task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks, exclusions)
+        stripes = weights.get_stripes() if program.reads_weights else ()
+        digests = await self._call_worker(task, map(serialize_value, stripes), worker_index)
+        return SlotResult(*digests)
 
     async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None:
         await self._call_worker(VerifyProof(self._run_id, proof, key))

@@ -3,7 +3,6 @@
 import asyncio
 import math
 
-from roundledger.client.package_check import MISSING_RECORD
 from roundledger.client.reader import Reader
 from roundledger.client.reference import (
     MAX_REFERENCE_COUNT,
@@ -23,6 +22,10 @@ from roundledger.training.registry import is_built_in
 
 MASS_CONVICTION_SHARE = 1 / 4
 MIN_MASS_CONVICTION_COUNT = 5
+NO_MATCH_MESSAGE = (
+    "convictions wait, because this machine has reproduced no volunteer's result yet; check the "
+    "releases of the program's dependencies. If they are right, start an auditor"
+)
 
 
 def _count_recent_convictions(state: LedgerState) -> int:
@@ -46,20 +49,20 @@ class ConvictionGuard:
         # No manifest pins a plug-in's dependencies, and version 1 does not pin its release.
         self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
         self._random = context.random
-        self.latest_result: Reference | None = None
         self._reproduced: Reference | None = None
-        self._has_disputed_match = False
+        # Whether a case has had a single result, and whether any signed result was reproduced.
+        self.has_result = self._has_match = False
         self._check_lock = asyncio.Lock()
         self._checked_ms = -math.inf
         self._check_failure: str | None = None
 
-    def record_match(self, reference: Reference, is_disputed: bool) -> None:
+    def record_match(self, reference: Reference) -> None:
         """Count a reproduced header or challenge as a passed check, but not for a plug-in.
 
         One challenger with this machine's wrong dependency could otherwise convict every host.
-        There, only a disputed result counts, and only with the packages that `init` used.
+        It counts there only before the first final round, when no other reference may exist.
         """
-        self._has_disputed_match |= is_disputed
+        self._has_match = True
         if self._is_built_in:
             self._reproduced = reference
             self._record_check(None)
@@ -89,7 +92,6 @@ class ConvictionGuard:
         run, evaluator, reproduced = self._run, self._evaluator, self._reproduced
         reader, fallbacks = Reader(evaluator.downloader.session), self._draw_fallbacks(state)
         failure = self._check_failure  # The lack of a reference does not end a mismatch.
-        compares_packages = self._has_disputed_match and not self._is_built_in
         is_before_finality = not (self._is_built_in or state.final_round)
         try:
             if await verify_against_references(
@@ -100,25 +102,16 @@ class ConvictionGuard:
                 fallbacks,
                 is_referee=True,
                 needs_evidence=failure is not None or is_before_finality,
-                find_difference=evaluator.find_package_difference if compares_packages else None,
             ):
                 # A wrong release may match in the first rounds only.
                 self._is_release_known, failure = not is_before_finality, None
-            elif is_before_finality:
-                failure = await self._check_without_reference()
+                self._has_match = True
+            elif is_before_finality and self.has_result:
+                failure = None if self._has_match else NO_MATCH_MESSAGE
         except ReferenceMismatchError as error:
             failure = f"convictions wait, because {error}"
         if self._reproduced is reproduced:  # Otherwise a match has passed the check meanwhile.
             self._record_check(failure)
-
-    async def _check_without_reference(self) -> str | None:
-        """Return a failure if nobody confirms this machine, and its packages are not `init`'s."""
-        if self._has_disputed_match or self.latest_result is None:
-            return None
-        difference = await self._evaluator.find_package_difference(self.latest_result)
-        if difference in (None, MISSING_RECORD):
-            return None
-        return f"convictions wait until this machine reproduces a volunteer's result; {difference}"
 
     def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
         """A dispute holds finality, so no honest contribution may ever become final."""

@@ -8,9 +8,7 @@ from functools import partial
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.client.context import RunResources
-from roundledger.client.package_check import find_package_difference
 from roundledger.client.reader import Reader
-from roundledger.client.reference import Reference
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
@@ -121,14 +119,6 @@ class Evaluator:
         with self._enter_queue(slot):
             inputs = await self._load_inputs(slot, stripe_weights)
             return await self._execute_locally(slot, *inputs)
-
-    async def find_package_difference(self, own: Reference) -> str | None:
-        reader, round_ms = Reader(self.downloader.session), self._get_state().policy.round_ms
-        with self._enter_queue(own.slot):
-            inputs = await self._load_inputs(own.slot, own.stripe_weights)
-            return await find_package_difference(
-                self._run, reader, self.resources.program, own, inputs, round_ms
-            )
 
     async def confirm_result(self, case: Case) -> list[SlotResult]:
         """Return the equal results of independent executions, or raise `NoResultError`."""

@@ -123,9 +123,10 @@ class Judge:
             await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
         if any(confirmation != result for confirmation in confirmations):
             raise VerificationError("a confirmed result changed in this machine's memory")
-        self.guard.latest_result = reference = Reference(case.slot, case.stripe_weights, result)
+        self.guard.has_result = True
         if correct_parties := self._list_correct_parties(header, result):
-            self.guard.record_match(reference, bool(self._follower.state.list_disputes(header)))
+            reference = Reference(case.slot, case.stripe_weights, result)
+            self.guard.record_match(reference)
         # No proof exists against a party with the true result, unless the program has a defect.
         proofs = tuple(
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties

@@ -61,12 +61,7 @@ class ReadService:
     async def get_run(self, _: Empty) -> reads.RunReply:
         await self._applier.prepare_read(Read())
         context = self._context
-        return reads.RunReply(
-            self._state.position,
-            context.run.signed_manifest,
-            context.node_urls,
-            context.program_packages or None,
-        )
+        return reads.RunReply(self._state.position, context.run.signed_manifest, context.node_urls)
 
     async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:
         state, voided_passes = self._state, self._voided_passes
