@@ -9,7 +9,14 @@
 | `submit` of a saved removal erased data that replay needed | Only `data remove` looked for the readers' updates, which can be lost afterwards | `submit` looks again, unless the removal is applied | `test_a_saved_removal_is_refused_once_a_reader_cannot_be_replayed` |
 | After a rotation with a clock that was ahead, and a restore, the new rotation had a lower [generation](key-generations.md), which volunteers refuse | Only the run directory knew the number | `amend keys` also keeps it in the user's state directory | `test_rotation_exceeds_a_lost_one_whose_clock_was_ahead` |
 
-**Open.** On another computer, the last one remains, and its test is expected to fail. Only the volunteers then know the lost generation, and a lower one looks to them
+An independent test of these fixes found a regression: two equal exclusions shared their file of hashes, so the refused one deleted that of the confirmed one.
+Each command now has its own (`test_a_refused_exclusion_keeps_the_hashes_of_a_concurrent_one`). `submit` also lacked the check of the recommended round
+(`test_submit_checks_the_recommended_round_of_a_new_withdrawal`).
+
+**Open.** An exclusion that was signed with `--output` and never applied still refuses a continuation. No fix was attempted: to `init`, it looks like one that a
+restored parent has lost, and ignoring that would publish the data again. `test_an_unapplied_exclusion_file_refuses_no_continuation` is expected to fail.
+
+On another computer, the lower generation remains, and its test is expected to fail. Only the volunteers then know the lost generation, and a lower one looks to them
 exactly like a replaced key. A rotation after that time works, as does deleting their `*.generations`.
 
 **Cost.** Submitting a removal needs one member of each aggregator group. The first version asked every member, and so failed

@@ -12,7 +12,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.cli.orders import query_cluster
+from roundledger.cli.orders import issue_order, query_cluster
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
@@ -31,7 +31,7 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
-from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, RoundReaders
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
@@ -638,3 +638,35 @@ def test_a_saved_removal_is_refused_once_a_reader_cannot_be_replayed(old, tmp_pa
     run_json("submit", old, tmp_path / "order")
     with lose_updates:
         run_json("submit", old, tmp_path / "order")
+
+
+def test_a_refused_exclusion_keeps_the_hashes_of_a_concurrent_one(old):
+    arguments = ("data", "exclude", old, "--bytes", "9000-9099")
+
+    def supersede_order(*_):
+        with mock.patch("roundledger.cli.takedowns.issue_order", issue_order):
+            run_json(*arguments)
+        raise InvalidRequestError("superseded")
+
+    with mock.patch("roundledger.cli.takedowns.issue_order", supersede_order):
+        assert "superseded" in run_command(*arguments).stderr
+    assert any(old.glob("owner/excluded-*.bin"))
+
+
+def test_submit_checks_the_recommended_round_of_a_new_withdrawal(old, tmp_path):
+    for number in (1, 9999):
+        options = ("--recommend-round", number, "--output", tmp_path / str(number))
+        run_json("withdraw", old, 2, "--reason", "bad", *options)
+    assert "is not committed" in run_failing("submit", old, tmp_path / "9999")
+    run_json("submit", old, tmp_path / "1")
+    run_json("withdraw", old, 1, "--reason", "bad")
+    run_json("submit", old, tmp_path / "1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore may have lost the order")
+def test_an_unapplied_exclusion_file_refuses_no_continuation(old, new, tmp_path):
+    url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
+    run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
+    run_json("data", "exclude", old, "--bytes", "9000-9099", "--output", tmp_path / "order")
+    options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--parent-directory", old)
+    run_json("init", new, *options, "--text", tmp_path / "text")

@@ -189,3 +189,10 @@ def test_first_export_can_use_linked_updates(finished_run, tmp_path):
     finished_run.query_cluster(export_run, tmp_path / "export")
     assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
     assert any(tmp_path.glob("volume/*.bin"))
+
+
+def test_first_export_refuses_the_linked_updates_of_another(finished_run, export_copy, tmp_path):
+    (tmp_path / "second").mkdir()
+    (tmp_path / "second/updates").symlink_to(export_copy / "updates")
+    with pytest.raises(ConfigurationError, match="is not empty"):
+        finished_run.query_cluster(export_run, tmp_path / "second")

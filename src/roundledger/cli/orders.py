@@ -129,6 +129,7 @@ def withdraw_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """Tell users, in the certificates, not to use the checkpoints of some rounds."""
+    from roundledger.owner.directory import RunDirectory
     from roundledger.protocol.identifiers import RoundNumber
     from roundledger.protocol.orders import Withdraw
     from roundledger.protocol.signatures import parse_public_key
@@ -149,27 +150,29 @@ def withdraw_rounds(
     if recommend_round is not None and action.includes_round(RoundNumber(recommend_round)):
         raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
     if recommend_round and not output:
-        _check_recommended_round(directory, recommend_round)
+        query_cluster(
+            RunDirectory(directory), lambda session: _check_recommended_round(session, action)
+        )
     confirm_action(f"Withdraw the rounds {match[0]}", is_confirmed)
     issue_order(directory, action, output, as_json)
 
 
-def _check_recommended_round(directory: Path, round_number: int) -> None:
+async def _check_recommended_round(session: Session, action: Action) -> None:
     """A notice stays in the certificates for good."""
     from roundledger.client.reader import Reader
-    from roundledger.owner.directory import RunDirectory
     from roundledger.protocol.identifiers import RoundNumber
+    from roundledger.protocol.orders import Withdraw
 
-    async def check_round(session: Session) -> None:
-        reader = Reader(session)
-        await reader.fetch_takedowns()  # Its read barrier makes the next two reads current.
-        if round_number > (await reader.fetch_status()).head_round:
-            raise ConfigurationError(f"--recommend-round {round_number} is not committed")
-        notices = (await reader.fetch_incidents()).withdrawals
-        if any(notice.includes_round(RoundNumber(round_number)) for notice in notices):
-            raise ConfigurationError(f"--recommend-round {round_number} is withdrawn")
-
-    query_cluster(RunDirectory(directory), check_round)
+    if not (isinstance(action, Withdraw) and (round_number := action.recommended_round)):
+        return
+    reader = Reader(session)
+    await reader.fetch_takedowns()  # Its read barrier makes the next two reads current.
+    if action in (notices := (await reader.fetch_incidents()).withdrawals):
+        return
+    if round_number > (await reader.fetch_status()).head_round:
+        raise ConfigurationError(f"--recommend-round {round_number} is not committed")
+    if any(notice.includes_round(RoundNumber(round_number)) for notice in notices):
+        raise ConfigurationError(f"--recommend-round {round_number} is withdrawn")
 
 
 def submit_order_file(
@@ -193,6 +196,8 @@ def submit_order_file(
 
     async def submit_file(session: Session) -> Sequence[Signed[Order]]:
         await _check_removals(run_directory, session, orders)
+        for order in orders:
+            await _check_recommended_round(session, order.body.action)
         if owner is None:
             await submit_signed_orders(session, orders)
             return orders

@@ -3,6 +3,7 @@
 This stays in `owner/`: a public hash of a short document would let anybody guess it.
 """
 
+import secrets
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -12,7 +13,6 @@ from roundledger.owner.fingerprints import (
     Fingerprint,
     build_fingerprint,
 )
-from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, merge_exclusions, merge_ranges
 from roundledger.storage.local_files import read_record_file, write_record_file
@@ -35,14 +35,12 @@ def save_documents(
     fingerprints: Sequence[Fingerprint],
     byte_ranges: Sequence[range],
 ) -> list[Path]:
-    """Return the files that did not exist before."""
+    """Return the files. No other command shares them, so the caller may delete them."""
     bounds, new_paths = [(item.start, item.stop) for item in byte_ranges], []
     for start in range(0, max(len(fingerprints), len(bounds)), FINGERPRINTS_PER_FILE):
         part = slice(start, start + FINGERPRINTS_PER_FILE)
         record = _Documents(ranges, fingerprints[part], bounds[part])
-        name = hash_values("documents", record).hex()[:16]
-        if not (path := directory / f"excluded-{name}.bin").exists():
-            new_paths.append(path)
+        new_paths.append(path := directory / f"excluded-{secrets.token_hex(8)}.bin")
         write_record_file(path, _FILE_KIND, record)
     return new_paths
 

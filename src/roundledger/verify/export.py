@@ -161,7 +161,11 @@ def _check_directory(root: Path, run: Run) -> None:
     if (root / MANIFEST_NAME).exists():
         if (held_run := open_export(root, owner_key=None).run) != run:
             raise ConfigurationError(f"{root} holds an export of run {held_run.run_id.hex()}")
-    elif not all(map(Path.is_symlink, root.glob("[!.]*"))) or (root / STAGING_NAME).exists():
+    elif (
+        not all(map(Path.is_symlink, root.glob("[!.]*")))
+        or (root / STAGING_NAME).exists()
+        or any(root.glob(f"{UPDATES_NAME}/[0-9]*"))
+    ):
         raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
     for entry in iterate_files(root) if root.exists() else ():
         if entry.is_symlink():
