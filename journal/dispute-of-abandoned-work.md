@@ -8,7 +8,7 @@ before the verdict. Had the colluder also been a host of that round, its convict
 The conviction had removed the accused from the round.
 
 **Fix.** The leader logs no `Finalize`, and in version 2 no reveal, while an abandoned contribution of the round is in dispute.
-The transition is unchanged, so stored ledgers replay as before.
+The transition is unchanged, so stored ledgers replay as before. At first, `status` then named the withheld reveal; it now names the dispute.
 
 **Cost.** Such a round waits for one more verdict.
 

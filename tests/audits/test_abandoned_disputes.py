@@ -43,6 +43,7 @@ def test_repeat_that_exposes_a_colluder_on_an_abandoned_base_holds_the_round(ver
 
     finalize_rounds()
     assert state.final_round == 1 and state.audits.revealed_round < 2
+    assert version == 1 or script.planner.blocker.code == "dispute"
     script.reexecute_header(fake.signed_header)
     assert colluder_index in state.convictions
     finalize_rounds()

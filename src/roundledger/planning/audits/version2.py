@@ -102,6 +102,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
         blocker = _find_oldest_blocker(state, time_ms)
         if _is_reveal_blocker(blocker):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
+        elif blocker and blocker.code == "dispute":
+            self.blocker = blocker  # The ledger alone may name the withheld reveal instead.
         elif blocker and blocker.code == "audits" and pool.ready and is_pool_depleted(pool):
             self.blocker = describe_depleted_pool(len(pool.ready), pool.fleet_size)
 
