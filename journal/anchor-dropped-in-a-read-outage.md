@@ -8,8 +8,8 @@ while reads of the aggregators' volume failed for 6 s. The old ledger confirmed 
 **Fix.** A follower drops only a damaged anchor, and otherwise tries again. An aggregator's disk probe tells damage from an outage. A replica
 that has a log and no anchor reads the anchor again once its log has opened.
 
-A referee has no such probe, so it still takes a failed read for damage. Its anchor never decides whether a ledger takes requests, and
-it stores a new one only after a commit, which needs the aggregators.
+A referee had no such probe, so it still dropped its anchor, and also the fakes that its repairs had found. It now has the probe, and waits for
+both files (`test_fake_that_a_repair_has_found_convicts_despite_a_fault` in `tests/referee/test_repaired_updates.py`).
 
 **Cost.** A follower whose anchor cannot be opened waits, and logs the cause.
 

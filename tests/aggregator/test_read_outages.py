@@ -8,7 +8,8 @@ from unittest.mock import patch
 
 import pytest
 
-from roundledger.server.aggregator.store.probed_disk import create_probed_disk
+from roundledger.server.aggregator.store.data_format import FORMAT_FILE_NAME
+from roundledger.server.probed_disk import create_probed_disk
 from roundledger.storage.disk import DamagedRecordError, FileDisk, StorageError
 from roundledger.storage.segment import SegmentFile
 from tests.aggregator.cluster import Cluster, run_simulated
@@ -80,7 +81,9 @@ async def test_a_member_with_a_bad_sector_starts_on_a_full_disk():
 
 
 def test_recovery_truncates_nothing_while_only_buffered_reads_fail(tmp_path):
-    with SegmentFile(create_probed_disk(FileDisk(tmp_path)), "file", create=True) as segment:
+    with SegmentFile(
+        create_probed_disk(FileDisk(tmp_path), FORMAT_FILE_NAME), "file", create=True
+    ) as segment:
         segment.append([b"payload"])
         with patch("os.pread", side_effect=OSError(errno.EIO, "")), pytest.raises(StorageError):
             list(segment.recover())

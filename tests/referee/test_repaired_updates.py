@@ -14,6 +14,7 @@ from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.training.execution import CorruptInputError
+from tests.aggregator.test_read_outages import fail_reads
 from tests.referee.scenarios import fetch_task, wait_for_offences
 from tests.referee.test_referee import Scenario
 
@@ -112,7 +113,7 @@ def test_referee_restarts_instead_of_proposing_a_damaged_verdict_without_end():
     assert caught.group_contains(CorruptMemoryError, match="RecordVerdict")
 
 
-@pytest.mark.parametrize("fault", ["restart", "unavailable"])
+@pytest.mark.parametrize("fault", ["restart", "read_outage", "unavailable"])
 def test_fake_that_a_repair_has_found_convicts_despite_a_fault(monkeypatch, fault):
     confirm_result, indexes = Evaluator.confirm_result, itertools.count()
 
@@ -129,6 +130,12 @@ def test_fake_that_a_repair_has_found_convicts_despite_a_fault(monkeypatch, faul
         if fault == "restart":
             cluster.kill_process("referee-0")
             cluster.start_node("referee-0")
+        if fault == "read_outage":
+            disk = cluster.disks["referee-0"]
+            cluster.kill_process("referee-0")
+            with fail_reads(lambda file: file._disk is disk):
+                cluster.start_node("referee-0")
+                await asyncio.sleep(3)
         # The referee would take over the audit after 40 s.
         return await asyncio.wait_for(wait_for_offences(cluster, 1), 10)
 

@@ -15,11 +15,11 @@ from roundledger.protocol.api.nodes import StateCheck
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.versions import check_encoded_version
-from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
-from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.server.probed_disk import retry_snapshot_read
+from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.snapshot import write_snapshot
 
 ANCHOR_NAME = "ledger.anchor"
-RETRY_DELAY_MS = 1_000
 
 logger = logging.getLogger(__name__)
 
@@ -71,26 +71,14 @@ class LedgerAnchor:
             self._has_changed.set()
 
     async def load(self) -> None:
-        if (payload := await self._read_payload()) is None:
+        """Wait while the disk fails, because a node without its anchor accepts any ledger."""
+        if (payload := await retry_snapshot_read(self._disk, ANCHOR_NAME)) is None:
             return
         check_encoded_version(ANCHOR_NAME, payload, _AnchorFile)
         stored = decode(payload, _AnchorFile)
         self._check, self.fallback = stored.check, stored.fallback
         self.is_unverified = stored.is_unverified
         self.is_provisional = False
-
-    async def _read_payload(self) -> bytes | None:
-        """Wait while the disk fails, because a node without its anchor accepts any ledger."""
-        while True:
-            try:
-                return await asyncio.to_thread(read_snapshot, self._disk, ANCHOR_NAME)
-            except MissingFileError:
-                return None
-            except StorageError as error:
-                logger.warning("cannot read %s: %s", ANCHOR_NAME, error)
-                if isinstance(error, DamagedRecordError):
-                    return None
-            await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
     async def save_changes(self) -> None:
         while True:

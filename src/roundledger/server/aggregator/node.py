@@ -26,8 +26,11 @@ from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetSource
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
-from roundledger.server.aggregator.store.data_format import check_format, has_current_format
-from roundledger.server.aggregator.store.probed_disk import create_probed_disk
+from roundledger.server.aggregator.store.data_format import (
+    FORMAT_FILE_NAME,
+    check_format,
+    has_current_format,
+)
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import (
@@ -35,6 +38,7 @@ from roundledger.server.aggregator.tasks import (
     RECOVERABLE_ERRORS,
 )
 from roundledger.server.node import NodeContext
+from roundledger.server.probed_disk import create_probed_disk
 from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import InitialStripeSource
 from roundledger.training.program import create_initial_stripe
@@ -60,7 +64,7 @@ class Aggregator:
         # Refuse a later release's directory before any task of the process can write to it.
         with suppress(StorageError):
             has_current_format(context.disk)
-        context = replace(context, disk=create_probed_disk(context.disk))
+        context = replace(context, disk=create_probed_disk(context.disk, FORMAT_FILE_NAME))
         manifest = context.run.manifest
         self._context = context
         self._settings = settings

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from roundledger.client.compute import ComputeEngine
@@ -22,7 +23,9 @@ from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Una
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
+from roundledger.server.ledger_anchor import ANCHOR_NAME
 from roundledger.server.node import NodeContext
+from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, list_cases
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
@@ -48,6 +51,7 @@ class Referee:
     def __init__(
         self, context: NodeContext, settings: RefereeSettings, confirmer: Confirmer
     ) -> None:
+        context = replace(context, disk=create_probed_disk(context.disk, ANCHOR_NAME))
         self._run = context.run
         self._problems = context.problems
         self._settings = settings
@@ -91,6 +95,7 @@ class Referee:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
+            await self._suspect_cases.load_cases()
             await self._pass_self_test()
             group.create_task(self._confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():

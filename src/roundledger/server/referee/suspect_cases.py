@@ -6,9 +6,10 @@ from collections.abc import Callable, Iterator
 
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
+from roundledger.server.probed_disk import retry_snapshot_read
 from roundledger.server.referee.cases import Case
-from roundledger.storage.disk import Disk, MissingFileError, StorageError
-from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.snapshot import write_snapshot
 
 FILE_NAME = "suspect-cases-1"
 
@@ -23,11 +24,13 @@ class SuspectCases:
         self._notify_change = notify_change
         self._cases: dict[Case, None] = {}
         self._write_lock = asyncio.Lock()
+
+    async def load_cases(self) -> None:
         try:
-            self._cases = dict.fromkeys(decode(read_snapshot(disk, FILE_NAME), list[Case]))
-        except MissingFileError:
-            pass
-        except (StorageError, DecodingError) as error:
+            async with self._write_lock:
+                if payload := await retry_snapshot_read(self._disk, FILE_NAME):
+                    self._cases |= dict.fromkeys(decode(payload, list[Case]))
+        except DecodingError as error:
             logger.warning("cannot read %s: %s", FILE_NAME, error)
 
     def __iter__(self) -> Iterator[Case]:

@@ -3,29 +3,52 @@
 Repair drops what it finds damaged, and members that share a volume would all drop the same records.
 """
 
+import asyncio
+import logging
 import threading
 from contextlib import closing, suppress
 from typing import Any, cast
 
-from roundledger.server.aggregator.store.data_format import FORMAT_FILE_NAME
 from roundledger.storage.direct_io import MIN_TRANSFER_BYTES
-from roundledger.storage.disk import DamagedRecordError, Disk, File, StorageError
+from roundledger.storage.disk import DamagedRecordError, Disk, File, MissingFileError, StorageError
+from roundledger.storage.snapshot import read_snapshot
 
 PROBE_FILE_NAME = "read-probe"
 # Large enough to bypass the page cache.
 PROBE_BYTES = MIN_TRANSFER_BYTES
 # Errors at random pass this many confirmations with a probability of at most 4 ** -8.
 CONFIRMATION_COUNT = 8
+RETRY_DELAY_MS = 1_000
+
+logger = logging.getLogger(__name__)
 
 
-def create_probed_disk(disk: Disk) -> Disk:
-    """A read raises `DamagedRecordError` only if it keeps failing while other reads work."""
-    return cast(Disk, _ProbedDisk(disk))
+def create_probed_disk(disk: Disk, fallback_name: str) -> Disk:
+    """A read raises `DamagedRecordError` only if it keeps failing while other reads work.
+
+    Without the space for a probe file, those other reads are of the file `fallback_name`.
+    """
+    return cast(Disk, _ProbedDisk(disk, fallback_name))
+
+
+async def retry_snapshot_read(disk: Disk, name: str) -> bytes | None:
+    """Wait while `disk` fails. Return None if the file `name` is missing or damaged."""
+    while True:
+        try:
+            return await asyncio.to_thread(read_snapshot, disk, name)
+        except MissingFileError:
+            return None
+        except StorageError as error:
+            logger.warning("cannot read %s: %s", name, error)
+            if isinstance(error, DamagedRecordError):
+                return None
+        await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
 
 class _ProbedDisk:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, fallback_name: str) -> None:
         self._disk = disk
+        self._fallback_name = fallback_name
         self._probe_lock = threading.Lock()
 
     def __getattr__(self, name: str) -> Any:
@@ -39,7 +62,7 @@ class _ProbedDisk:
         disk = self._disk
         with self._probe_lock:
             has_room = disk.get_free_bytes() >= 2 * PROBE_BYTES
-            name = PROBE_FILE_NAME if has_room else FORMAT_FILE_NAME
+            name = PROBE_FILE_NAME if has_room else self._fallback_name
             try:
                 with closing(disk.open_file(name, create=has_room, is_cached=False)) as probe:
                     if has_room:
