@@ -11,7 +11,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import Revoke
+from roundledger.protocol.orders import Pause, Revoke
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor
 from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
@@ -586,3 +586,26 @@ def test_read_outage_at_a_replicas_start_does_not_drop_its_anchor(monkeypatch):
         assert expected.log_index and cluster.nodes["replica-0"].log._core.log.anchor == expected
 
     cluster.run_scenario(run_scenario)
+
+
+@simulate()
+async def test_anchor_whose_write_failed_is_stored_while_the_ledger_is_idle(cluster):
+    await cluster.session.call_replica(
+        participation.SUBMIT_ORDER, cluster.build_order_request(1, Pause())
+    )
+    await asyncio.sleep(60)
+    backups = copy_images(cluster)
+    disks = [cluster.disks[f"aggregator-{index}"] for index in range(3)]
+    for disk in disks:
+        disk.failure_rate = 1.0
+    request = cluster.build_order_request(2, Revoke((1,)))
+    await cluster.session.call_replica(participation.SUBMIT_ORDER, request)
+    await asyncio.sleep(10)
+    for disk in disks:
+        disk.failure_rate = 0.0
+    await asyncio.sleep(5)
+    restore_without_aggregators(cluster, backups)
+    for index in range(3):
+        ScriptedAggregator(cluster, index)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(cluster.enroll_participant(9), 10)

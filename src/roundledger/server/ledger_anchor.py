@@ -15,7 +15,7 @@ from roundledger.protocol.api.nodes import StateCheck
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.versions import check_encoded_version
-from roundledger.server.probed_disk import retry_snapshot_read
+from roundledger.server.probed_disk import RETRY_DELAY_MS, retry_snapshot_read
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.snapshot import write_snapshot
 
@@ -90,3 +90,5 @@ class LedgerAnchor:
                     await asyncio.to_thread(write_snapshot, self._disk, ANCHOR_NAME, payload)
                 except StorageError as error:
                     logger.debug("cannot write %s: %s", ANCHOR_NAME, error)
+                    await asyncio.sleep(RETRY_DELAY_MS / 1000)
+                    self._has_changed.set()  # An idle ledger sends no later check.
