@@ -1,9 +1,11 @@
 """The archive has lost two missed fakes of round 1, so backups hold the only copies of its sum."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
+from roundledger.protocol.replies import UnavailableError
 from tests.aggregator.cluster import run_simulated
 from tests.aggregator.test_backups import (
     LARGE_HOST_COUNT,
@@ -11,7 +13,7 @@ from tests.aggregator.test_backups import (
     check_replay_inputs_after_loss,
     read_backups,
 )
-from tests.aggregator.test_parities import remove_data, replace_member
+from tests.aggregator.test_parities import delete_objects, remove_data, replace_member
 from tests.simulation.loop import wait_until
 
 
@@ -114,3 +116,31 @@ async def test_lost_readers_of_removed_data_keep_no_member_incomplete():
     replace_member(cluster, 0)
     await wait_until_replaced(cluster, 0)
     assert read_backups(cluster, 0) == read_backups(cluster, 1)
+
+
+@run_simulated
+async def test_readers_of_removed_data_are_copied_once_the_archive_has_them_again():
+    cluster = await archive_fakes(LARGE_HOST_COUNT)
+    objects = dict(cluster.archive.objects)
+    await check_replay_inputs_after_loss(cluster)
+    await remove_data(cluster, (0, 1))
+    cluster.archive.objects.update(objects)
+    await asyncio.sleep(30)
+    assert len(cluster.list_files(0, ".update")) == 2
+
+
+@run_simulated
+async def test_short_replacements_keep_the_last_copies_of_readers_of_removed_data():
+    cluster = await archive_fakes(LARGE_HOST_COUNT, round_count=3, scrub_interval_ms=10**6)
+    await remove_data(cluster, (0, 1))
+    delete_objects(cluster, "000000")
+    for node in cluster.nodes.values():
+        node.members[0].store.archive.clear_cache()
+    for index in cluster.indexes:
+        limit_free_bytes(cluster, index, margin_rounds=2)
+        replace_member(cluster, index)
+        await wait_until_replaced(cluster, index)
+    with suppress(UnavailableError):
+        await cluster.check_updates(0, 1)
+    await asyncio.sleep(30)
+    await cluster.check_updates(0, 1)

@@ -67,7 +67,7 @@ async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex
             await _copy_from_group(store, peers, commit)
             return
     is_offered = await peers.search_majority(partial(_has_peer_backup, store, peers, commit))
-    if is_offered and not await _has_intact_blocks(store, index):
+    if is_offered and not await has_intact_blocks(store, index):
         await _copy_from_group(store, peers, commit)
 
 
@@ -181,13 +181,13 @@ class BackupEvictor:
         store = self._store
         if number in store.incomplete_rounds:
             return False
-        if not await _has_intact_blocks(store, await store.history.read_index(number)):
+        if not await has_intact_blocks(store, await store.history.read_index(number)):
             store.record_damage(number)
             return False
         return number not in store.incomplete_rounds  # Another read may have found a loss.
 
 
-async def _has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
+async def has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
     """Download the round's archived blocks. An outage raises `UnavailableError`."""
     if store.archive:
         with suppress(DamagedRecordError, NotFoundError):

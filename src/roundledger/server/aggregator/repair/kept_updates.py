@@ -7,7 +7,7 @@ import asyncio
 
 from roundledger.protocol.takedowns import RoundReaders
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.backups import count_spare_bytes
+from roundledger.server.aggregator.repair.backups import count_spare_bytes, has_intact_blocks
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.parities import fetch_copy
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
@@ -27,23 +27,32 @@ class RemovedDataKeeper:
         self._peers = peers
         self._keeper = keeper
         self._kept: set[RoundReaders] = set()
+        # Readers that were not all copied: for lack of space, or because only their sum was left.
+        self._omitted: set[RoundReaders] = set()
+        self._lost: set[RoundReaders] = set()
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
         self._eviction_count = 0
 
     def list_unkept_readers(self) -> list[RoundReaders]:
-        """Return the readers that have yet to be copied, unless the disk has no spare space."""
+        """Return the readers that have yet to be copied, or checked before their omission."""
         removal = self._store.ledger.state.removal
         if not (self._store.archive and removal) or removal is self._completed_removal:
             return []
-        readers = removal.readers if self._has_room() else ()
-        return [item for item in readers if item not in self._kept]
+        sum_only_rounds = self._store.sum_only_rounds
+        omitted = set() if self._has_room() else self._omitted
+        return [
+            item
+            for item in removal.readers
+            if item not in self._kept and item not in omitted
+            if not (item in self._lost and item.round_number in sum_only_rounds)
+        ]
 
     async def reconcile(self) -> None:
         store = self._store
         while (removal := store.ledger.state.removal) and removal is not self._completed_removal:
             # A new member needs its space for the backups first.
-            if store.incomplete_rounds <= self._keeper.failures.keys() and self._has_room():
+            if store.incomplete_rounds <= self._keeper.failures.keys():
                 await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
             if self._kept.issuperset(removal.readers):
                 self._completed_removal = removal
@@ -61,9 +70,7 @@ class RemovedDataKeeper:
         return count_spare_bytes(self._store) >= self._store.stripe.payload_bytes
 
     async def _keep_updates(self, readers: RoundReaders) -> None:
-        if not self._has_room():
-            return
-        eviction_count = self._eviction_count
+        eviction_count, is_damaged, is_omitted, is_lost = self._eviction_count, False, False, False
         store, history, number = self._store, self._store.history, readers.round_number
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
@@ -73,17 +80,32 @@ class RemovedDataKeeper:
                 continue
             if (index := await history.find_index(number)) and index.location in PRUNED_LOCATIONS:
                 break
+            copied = await fetch_copy(store, self._peers, number, update_index)
             if not self._has_room():
-                return
+                # As for an eviction, a peer's copy is omitted only if the archive has the update.
+                if not copied:
+                    is_omitted = True
+                    continue
+                if not is_damaged and await has_intact_blocks(
+                    store, await history.read_index(number)
+                ):
+                    is_omitted = True
+                    break
+                is_damaged = True
+                store.record_damage(number)
             store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
             start = update_index * size
-            copied = await fetch_copy(store, self._peers, number, update_index)
             try:
                 payload = copied or await store.read_updates(commit, start, start + size)
             except DamagedRecordError:
-                if number in store.sum_only_rounds:  # No copy of this update is left.
-                    continue
-                raise
-            await store.backups.write_kept_update(number, update_index, payload)
-        if self._eviction_count == eviction_count:
+                if number not in store.sum_only_rounds:
+                    raise
+                is_lost = True
+            else:
+                await store.backups.write_kept_update(number, update_index, payload)
+        if is_omitted:
+            self._omitted.add(readers)
+        elif is_lost:
+            self._lost.add(readers)
+        elif self._eviction_count == eviction_count:
             self._kept.add(readers)
