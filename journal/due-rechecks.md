@@ -23,6 +23,9 @@ equivocation would have convicted without its trial. Replicas cannot tell what s
 A later independent test acted one step earlier, while the challenge of round 8 was still open: `hand-over --round 7` and a removal succeeded, and the verdict then voided the
 pass of a fake in round 4. Both now also wait for every pending verdict that can disprove a pass, in whichever round.
 
+That wait had no end in a plug-in's run of [final fakes](final-fakes-as-references.md), as a third independent test showed: no verdict comes, and a hand-over is the remedy. It no longer applies
+while every referee reports `program_mismatch`. The owner must then choose the checkpoint without a verdict, as before.
+
 **Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, and so need a working referee.
 
 **Tests.** `tests/replica/test_due_rechecks.py`, and `test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one` in `tests/ledger/test_takedowns.py`.

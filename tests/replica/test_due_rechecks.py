@@ -81,7 +81,8 @@ def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
     cluster.loop.run(run_scenario())
 
 
-def test_open_challenge_of_a_later_round_can_still_void_earlier_passes():
+@pytest.mark.parametrize("has_mismatch", [False, True])
+def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypatch, has_mismatch):
     cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
     exclusion, removal = build_takedown(cluster, 1)
 
@@ -97,7 +98,19 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes():
         with pytest.raises(InvalidRequestError, match="can void"):
             await submit_order(cluster, 2, removal)
         assert await find_disputed_round(auditor.session, 2)
+        if has_mismatch:  # As for a plug-in whose references are all fakes, no verdict follows.
+            for module in ("conviction_guard", "judge"):
+                name = f"roundledger.server.referee.{module}.is_built_in"
+                monkeypatch.setattr(name, lambda _: False)
         cluster.start_node("referee-0")
+        if has_mismatch:
+            await asyncio.sleep(10)
+            problems = cluster.nodes["referee-0"]._problems.list_problems()
+            observations = cluster.nodes["replica-0"]._context.observations
+            observations.iterate_problems = lambda *_: iter(problems)  # Nothing probes here.
+            await submit_order(cluster, 3, removal)
+            assert await find_disputed_round(auditor.session, 2) is None
+            return
         await cluster.wait_for_state(lambda state: len(state.advisories) == 3)
         await submit_order(cluster, 3, removal)
         assert await find_disputed_round(auditor.session, 3) is None

@@ -202,7 +202,9 @@ class Referee:
             with suppress(asyncio.CancelledError):
                 await self._suspect_cases.remove_case(case)
             raise
-        except (NotFoundError, InvalidRequestError):  # Its inputs are gone.
+        except (NotFoundError, InvalidRequestError) as error:  # Its inputs are gone.
+            if case in self._suspect_cases:
+                logger.warning("cannot confirm the suspected fake of %s: %s", case.slot, error)
             await self._suspect_cases.remove_case(case)
             raise
         await self._suspect_cases.remove_case(case)

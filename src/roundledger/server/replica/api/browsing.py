@@ -158,7 +158,8 @@ class BrowsingService:
             )
             for dispute in self._state.disputes
         )
-        key = "recheck_round", self._voided_passes.is_current()
+        voided = self._voided_passes
+        key = "recheck_round", voided.is_current(), voided.has_program_mismatch()
         recheck_round = self._applier.memoize(key, self._find_recheck_round)
         return browsing.DisputesReply(self._state.position, disputes, recheck_round)
 

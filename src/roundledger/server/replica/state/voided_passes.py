@@ -1,6 +1,7 @@
 """Finds the final contributions whose passes no longer stand, after a conviction."""
 
 import asyncio
+from collections.abc import Callable
 from typing import NoReturn
 
 from roundledger.ledger.audits.hooks import list_liable_auditors
@@ -21,7 +22,14 @@ from roundledger.server.waiting import ChangeNotifier
 class VoidedPasses:
     """A conviction costs one scan of the stored rounds, in the background."""
 
-    def __init__(self, applier: Applier, history: HistoryStore) -> None:
+    def __init__(
+        self,
+        applier: Applier,
+        history: HistoryStore,
+        has_program_mismatch: Callable[[], bool] = lambda: False,
+    ) -> None:
+        # Whether every referee doubts its program, which final fakes can cause for good.
+        self.has_program_mismatch = has_program_mismatch
         self._applier = applier
         self._state = applier.state
         self._history = history
@@ -100,7 +108,7 @@ class VoidedPasses:
     def may_void_more(self) -> bool:
         """Return whether a pending verdict can disprove a pass, which voids its signer's others."""
         state = self._state
-        if not state.audits.draws_at_acceptance:
+        if not state.audits.draws_at_acceptance or self.has_program_mismatch():
             return False
         struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
         if any(item.auditor_indexes for item in state.disputes) or any(
