@@ -49,3 +49,14 @@ An independent test of the fix with pip, by a model that had not written the cod
 | Installing the same wheel with a 50 MB file stopped the signing for good | A check saw the partly written file | A shortened file that no `RECORD` lists with another digest, and that Python has not opened, stops it only meanwhile |
 
 That test measured 72 microseconds per `open` in a plug-in's process instead of 8, and 0.9 ms more for `import roundledger`.
+
+## Two finds in those fixes
+
+A further independent test, by a model that had not written the code, upgraded idna under a referee. The next slot that really varied then held finality, because any
+replaced module counted as its cause. The referee now waits only if its workers agree with each other. A slot that varies only in the referee's own process
+still waits after such an upgrade, until a restart. The test is `test_referee_tells_a_varying_slot_from_workers_that_load_other_files`.
+
+It also had volunteers convicted whose dependency looked for a removed file without opening it. A failed import of a submodule now counts as an attempt to open it.
+
+**Open.** A search with `os.path.exists` or a directory listing is missed, and no fix was built. `stat` raises no audit event. Counting every file that any imported package
+has lost would stop volunteers and referees after unrelated upgrades, as above. `test_search_for_a_removed_file_gives_no_result[stat]` is expected to fail.

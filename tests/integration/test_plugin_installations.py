@@ -24,7 +24,7 @@ from roundledger.client.runner import ProgramRunner
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import VerificationError
 from roundledger.server.referee.confirmer import ProcessConfirmer
-from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage import load_monitor
 from roundledger.storage.installed_programs import ReleaseGuard, import_release
@@ -227,6 +227,27 @@ def test_default_for_a_removed_file_gives_no_result(tmp_path, install_package, f
         compute_slot()
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "try: from toy_library.lazy import OFFSET\nexcept ImportError: OFFSET = 200",
+        pytest.param(
+            "import os; OFFSET = 100 if os.path.exists('{path}') else 200",
+            marks=pytest.mark.xfail(strict=True, reason="stat raises no audit event"),
+        ),
+    ],
+    ids=["import", "stat"],
+)
+def test_search_for_a_removed_file_gives_no_result(tmp_path, install_package, source):
+    site = install_package(LOADERS["toy/lazy.py"])
+    (site / "toy/lazy.py").write_text(source.format(path=(path := site / "toy_library/lazy.py")))
+    compute_slot = start_guarded_program(tmp_path)
+    path.unlink()
+    write_record(site)
+    with pytest.raises(VerificationError, match=r"toy_library/lazy\.py has changed"):
+        compute_slot()
+
+
 def test_partly_written_file_stops_the_signing_only_until_it_is_complete(tmp_path, install_package):
     path = install_package("100") / "toy/offset.txt"
     compute_slot = start_guarded_program(tmp_path)
@@ -237,8 +258,21 @@ def test_partly_written_file_stops_the_signing_only_until_it_is_complete(tmp_pat
     compute_slot()
 
 
-def test_referee_calls_no_slot_varying_if_its_workers_load_other_files(tmp_path, install_package):
-    site = install_package(LOADERS["toy_module.py"])
+@pytest.mark.parametrize(
+    ("loader", "error_type", "pattern"),
+    [
+        (LOADERS["toy_module.py"], ExecutionFailedError, r"toy_module\.py"),
+        (
+            "50 * int(os.getenv('PYTHONHASHSEED', '0')) if round_number == 77 else 100",
+            NoResultError,
+            "not deterministic",
+        ),
+    ],
+)
+def test_referee_tells_a_varying_slot_from_workers_that_load_other_files(
+    tmp_path, install_package, loader, error_type, pattern
+):
+    site = install_package(loader)
     context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
     importlib.import_module("toy_module")
     (tmp_path / "trigger").touch()
@@ -250,9 +284,9 @@ def test_referee_calls_no_slot_varying_if_its_workers_load_other_files(tmp_path,
         weights = build_initial_weights(evaluator.resources.program)
         evaluator._load_inputs = AsyncMock(return_value=(weights, WholeDataset(TEST_TEXT)))
         write_offset(site / "toy_module.py", 200)
-        await evaluator.confirm_result(Mock(slot=Slot(1, weights.digest, 0)))
+        await evaluator.confirm_result(Mock(slot=Slot(77, weights.digest, 0)))
 
-    with pytest.raises(ExecutionFailedError, match=r"toy_module\.py"):
+    with pytest.raises(error_type, match=pattern):
         asyncio.run(confirm_result())
 
 

@@ -13,6 +13,9 @@ from types import ModuleType
 # The inode, size and modification time. A new hard link, as uv makes them, changes none of these.
 FileIdentity = tuple[int, int, int]
 
+# An audit event. Its argument is the path, without a suffix, at which a submodule was not found.
+MISSING_MODULE_EVENT = "roundledger.missing_module"
+
 _imported_files: dict[str, tuple[str, FileIdentity]] = {}
 
 
@@ -37,6 +40,8 @@ class _ImportRecorder:
                 if fullname not in sys.modules:  # After a reload, objects of the old file remain.
                     _record_file(fullname, spec)
                 return spec
+        for directory in path or ():
+            sys.audit(MISSING_MODULE_EVENT, f"{directory}/{fullname.rpartition('.')[2]}")
         return None
 
 

@@ -13,18 +13,32 @@ from base64 import urlsafe_b64encode
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cache
+from importlib.machinery import all_suffixes
 from importlib.metadata import distributions
 from importlib.util import source_from_cache
 from inspect import getmodulename
+from itertools import product
 from pathlib import Path
 from traceback import walk_stack
 from types import ModuleType
 from typing import Any
 
-from roundledger.storage.imported_files import is_third_party, list_replaced_modules, read_identity
+from roundledger.storage.imported_files import (
+    MISSING_MODULE_EVENT,
+    is_third_party,
+    list_replaced_modules,
+    read_identity,
+)
 
 # The index of the path among the arguments of each audit event. `import` has one for extensions.
-_PATH_INDEXES = {"open": 0, "import": 1, "ctypes.dlopen": 0, "os.rename": 1}
+_PATH_INDEXES = {
+    "open": 0,
+    "import": 1,
+    "ctypes.dlopen": 0,
+    "os.rename": 1,
+    MISSING_MODULE_EVENT: 0,
+}
+_MODULE_SUFFIXES = (*all_suffixes(), "/__init__.py")
 _CACHE_DIRECTORY_NAME = "__pycache__"
 # Linux stamps files with this clock, which is up to one tick behind `time.time_ns`.
 _CLOCK_REALTIME_COARSE = 5
@@ -108,9 +122,9 @@ class LoadMonitor:
         """The reader may use a default instead, and keep it."""
         if path in self._written_paths or path.exists():
             return False
-        return path in self._own_digests or (
-            str(path) in self._recorded_digests and str(path) not in _read_recorded_digests()
-        )
+        if path in self._own_digests:
+            return path.suffix != ".py"  # `ReleaseGuard` reports those while they are missing.
+        return str(path) in self._recorded_digests and str(path) not in _read_recorded_digests()
 
     def _has_changed(self, path: Path) -> bool:
         if path in self._written_paths or not path.is_file():
@@ -183,10 +197,12 @@ def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
         return
     flags = arguments[2] if event == "open" else os.O_RDONLY
     is_write = event == "os.rename" or bool(flags & (os.O_WRONLY | os.O_RDWR))
-    for monitor in {monitor for _, monitor in list(_monitors.values())}:
+    monitors = {monitor for _, monitor in list(_monitors.values())}
+    suffixes = _MODULE_SUFFIXES if event == MISSING_MODULE_EVENT else ("",)
+    for monitor, suffix in product(monitors, suffixes):
         # `find_changed_file` repeats a check that failed. A cache of Numba has no source.
         with suppress(OSError, ValueError):
-            path = _normalize_path(os.fsdecode(name))
+            path = _normalize_path(os.fsdecode(name) + suffix)
             if path.parent.name == _CACHE_DIRECTORY_NAME or _is_prefixed_bytecode(path):
                 path = Path(source_from_cache(path))
             monitor.observe_access(path, set(caller_names), is_write)
