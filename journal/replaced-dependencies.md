@@ -60,3 +60,9 @@ It also had volunteers convicted whose dependency looked for a removed file with
 
 **Open.** A search with `os.path.exists` or a directory listing is missed, and no fix was built. `stat` raises no audit event. Counting every file that any imported package
 has lost would stop volunteers and referees after unrelated upgrades, as above. `test_search_for_a_removed_file_gives_no_result[stat]` is expected to fail.
+
+The same test uninstalled an optional dependency under a referee, whose workers then differed, so that a fake was struck as varying. A removed module that a `RECORD` listed
+now counts as replaced: `test_imported_module_that_was_uninstalled_is_outdated`.
+
+**Open.** A plug-in that reads a file while the same release is being installed again signs nothing until a restart. Before the fix for removed files it continued, but a
+default for such a file convicted it, which is worse. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail.

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import math
 import socket
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, nullcontext, suppress
 from random import Random
 from unittest.mock import AsyncMock, Mock
 
@@ -251,3 +251,33 @@ def test_slow_link_to_the_only_source_gets_fewer_parallel_reads(tmp_path):
     downloader._mirror._read_range = read_range
     SimulatedLoop().run(downloader.fill_chunks(dataset, range(20)))
     assert all(map(dataset.has_chunk, range(20)))
+
+
+@pytest.mark.parametrize(("failure_seconds", "round_count"), [(0.25, 1), (5, 2)])
+def test_parallel_reads_return_after_an_outage(tmp_path, failure_seconds, round_count):
+    """A round of 5 s is too short to read the 64 records one by one."""
+    spec = write_shards(tmp_path, [Random(0).randbytes(64 * SHARD_CHUNK_BYTES)], SHARDS)
+    mirror, indexes = ShardMirror("http://mirror.invalid", ShardLayout(spec, SHARDS)), [*range(64)]
+
+    async def fail_read(*_):
+        await asyncio.sleep(failure_seconds)
+        raise UnavailableError("outage")
+
+    async def read_range(session, name, offsets):
+        await asyncio.sleep(0.25)
+        return (tmp_path / name).read_bytes()[offsets.start : offsets.stop]
+
+    async def scenario():
+        mirror._read_range = fail_read
+        for _ in range(5):
+            await mirror.add_chunks(PartialDataset(spec), indexes)
+            mirror.cancel_retry_delay()
+        mirror._read_range = read_range
+        for _ in range(round_count):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(
+                    mirror.add_chunks(dataset := PartialDataset(spec), indexes), 5
+                )
+        assert all(map(dataset.has_chunk, indexes))
+
+    SimulatedLoop().run(scenario())

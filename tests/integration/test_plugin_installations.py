@@ -27,7 +27,11 @@ from roundledger.server.referee.confirmer import ProcessConfirmer
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage import load_monitor
-from roundledger.storage.installed_programs import ReleaseGuard, import_release
+from roundledger.storage.installed_programs import (
+    ReleaseGuard,
+    find_outdated_import,
+    import_release,
+)
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.registry import build_initial_weights, build_recipe, load_program
@@ -246,6 +250,26 @@ def test_search_for_a_removed_file_gives_no_result(tmp_path, install_package, so
     write_record(site)
     with pytest.raises(VerificationError, match=r"toy_library/lazy\.py has changed"):
         compute_slot()
+
+
+@pytest.mark.xfail(strict=True, raises=VerificationError, reason="it may have kept a default")
+def test_signing_resumes_after_a_failed_read_during_an_installation(tmp_path, install_package):
+    path = install_package(LOADERS["toy/offset.txt"]) / "toy/offset.txt"
+    compute_slot = start_guarded_program(tmp_path)
+    path.unlink()
+    with pytest.raises(VerificationError):
+        compute_slot()
+    write_offset(path, 100)
+    compute_slot()
+
+
+def test_imported_module_that_was_uninstalled_is_outdated(tmp_path, install_package):
+    site = install_package(LOADERS["toy_module.py"])
+    start_guarded_program(tmp_path)()
+    assert find_outdated_import("toy") is None
+    (path := site / "toy_module.py").unlink()
+    write_record(site)
+    assert find_outdated_import("toy") == path
 
 
 def test_partly_written_file_stops_the_signing_only_until_it_is_complete(tmp_path, install_package):

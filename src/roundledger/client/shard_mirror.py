@@ -7,7 +7,7 @@ from http import HTTPStatus
 
 import aiohttp
 
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_client import EXCHANGE_ERRORS, Exchange, create_session
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -38,7 +38,7 @@ class ShardMirror:
         self._layout = layout
         self._download_limit = download_limit
         self._retry_time = 0.0
-        # Fewer after an outage: on a slow link, parallel reads would all time out together.
+        # Fewer after a timeout: on a slow link, parallel reads would all time out together.
         self._reader_count = MAX_PARALLEL_READS
         # The latest failure, if another attempt may succeed.
         self.outage: UnavailableError | None = None
@@ -53,6 +53,7 @@ class ShardMirror:
         loop, indexes = asyncio.get_running_loop(), iter(chunk_indexes)
         if not chunk_indexes or loop.time() < self._retry_time:
             return chunk_indexes
+        start_time = loop.time()
         try:
             async with create_session(self._url, None) as session:
                 await run_concurrently(
@@ -65,7 +66,7 @@ class ShardMirror:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
             self.outage = error if isinstance(error, UnavailableError) else None
             self.refusal = None if self.outage else error
-            if self.outage:
+            if self.outage and loop.time() - start_time > READ_TIMEOUT_SECONDS / 2:
                 self._reader_count = max(1, self._reader_count // 2)
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
@@ -77,7 +78,11 @@ class ShardMirror:
             name, offsets = self._layout.locate_record(index)
             if self._download_limit:
                 await asyncio.sleep(self._download_limit.reserve_delay(len(offsets)))
+            start_ms = get_monotonic_ms()
             record = await self._read_range(session, name, offsets)
+            # The link carries at least this many records within the timeout.
+            record_count = int(1000 * READ_TIMEOUT_SECONDS / max(1, get_monotonic_ms() - start_ms))
+            self._reader_count = min(MAX_PARALLEL_READS, max(self._reader_count, record_count))
             dataset.add_chunk(self._layout.verify_record(index, record))
 
     async def _read_range(self, session: aiohttp.ClientSession, name: str, offsets: range) -> bytes:

@@ -60,11 +60,12 @@ def start_recording() -> None:
     sys.meta_path.insert(index, _ImportRecorder())
 
 
-def list_replaced_modules() -> dict[str, str]:
+def list_replaced_modules(*, includes_missing: bool = False) -> dict[str, str]:
     """Return the paths, by module name, that hold another file than the imported one."""
     paths = {}
     for name, (path, identity) in _imported_files.copy().items():
         with suppress(OSError):
-            if name in sys.modules and read_identity(path) != identity:
+            is_missing = includes_missing and not os.access(path, os.F_OK)
+            if name in sys.modules and (is_missing or read_identity(path) != identity):
                 paths[name] = path
     return paths

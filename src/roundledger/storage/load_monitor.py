@@ -17,7 +17,7 @@ from importlib.machinery import all_suffixes
 from importlib.metadata import distributions
 from importlib.util import source_from_cache
 from inspect import getmodulename
-from itertools import product
+from itertools import chain, product
 from pathlib import Path
 from traceback import walk_stack
 from types import ModuleType
@@ -99,7 +99,9 @@ class LoadMonitor:
     def find_outdated_file(self, module_paths: Collection[Path]) -> Path | None:
         """Also return a file that changed after the process had loaded it."""
         paths = (*module_paths, *self._own_digests, *self._loaded_paths)
-        return self.find_changed_file() or next(filter(self._has_changed, paths), None)
+        outdated_paths = (path for path in paths if self._has_changed(path))
+        removed_paths = filter(self._was_removed, module_paths)
+        return self.find_changed_file() or next(chain(outdated_paths, removed_paths), None)
 
     def observe_access(self, path: Path, caller_names: set[str], is_write: bool) -> None:
         is_import = "importlib._bootstrap" in caller_names
@@ -174,11 +176,11 @@ class LoadMonitor:
 
 def find_outdated_file(package_name: str) -> Path | None:
     """Return a file of which this process holds another version than a new process would."""
-    module_paths = [_normalize_path(path) for path in list_replaced_modules().values()]
     module, monitor = _monitors.get(package_name, (None, None))
     if monitor and module is sys.modules.get(package_name):
-        return monitor.find_outdated_file(module_paths)
-    return next(iter(module_paths), None)
+        paths = list_replaced_modules(includes_missing=True).values()
+        return monitor.find_outdated_file(list(map(_normalize_path, paths)))
+    return next(map(_normalize_path, list_replaced_modules().values()), None)
 
 
 @cache
