@@ -13,7 +13,8 @@ Counting them in `plan` is impossible, since nobody knows the removal in advance
 
 The first version saved that download if the round had a backup, and restored no copy until a restart. An independent test of the servers then lost updates in both ways.
 The next such test found two more. Replacements without spare space omitted the last copies of a lost block; they now verify the blocks first, and start the repair. And copies that were
-skipped while the archive's volume was unmounted were never made; they now are once it returns. `tests/aggregator/test_last_backups.py` shows both.
+skipped while the archive's volume was unmounted were never made; they now are once it returns. It also found that no scrubber read the copies; that of the backups now does.
+`tests/aggregator/test_last_backups.py` shows all three.
 
 The fix shifted the simulated schedule of `test_disk_space.py`, which required `disk_space` of member 0 just after that had measured freed space, and before the others had.
 A new poll was the first guess, but removing it changed nothing. The test now requires the problem of a majority, and enough free space of a member without it.

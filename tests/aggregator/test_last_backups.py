@@ -144,3 +144,14 @@ async def test_short_replacements_keep_the_last_copies_of_readers_of_removed_dat
         await cluster.check_updates(0, 1)
     await asyncio.sleep(30)
     await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_a_damaged_copy_of_a_reader_of_removed_data_is_replaced():
+    cluster = await archive_fakes(LARGE_HOST_COUNT)
+    await remove_data(cluster, (1,))
+    disk, [name] = cluster.disks[0], cluster.list_files(0, ".update")
+    expected = disk.copy_image()[name]
+    disk.flip_bit(name)
+    await asyncio.sleep(20)
+    assert disk.copy_image()[name] == expected

@@ -158,7 +158,9 @@ class GroupMember:
                 )
                 tasks.create_task(archiver.run())
                 tasks.create_task(ArchiveScrubber(store, archive, self.peers, context.random).run())
-                tasks.create_task(scrub_backups(store, self.peers, context.random))
+                tasks.create_task(
+                    scrub_backups(store, self.peers, context.random, self._removed_data.scrub_round)
+                )
                 tasks.create_task(BackupEvictor(store, self._removed_data.forget_round).run())
             if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
                 initial = InitialStateRepairer(store, self.peers, files, context.problems)

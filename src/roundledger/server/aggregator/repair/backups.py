@@ -5,7 +5,7 @@ has space again. See journal/archived-round-backups.md.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 from random import Random
@@ -83,7 +83,12 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
     return _needs_backup(store, commit) and await _copy_from_group(store, peers, commit)
 
 
-async def scrub_backups(store: StripeStore, peers: PeerGroup, random: Random) -> NoReturn:
+async def scrub_backups(
+    store: StripeStore,
+    peers: PeerGroup,
+    random: Random,
+    scrub_copies: Callable[[int], Awaitable[None]],
+) -> NoReturn:
     """Replace each missing or damaged backup, from a peer or else from the archive."""
     while True:
         await asyncio.sleep(store.stripe.settings.scrub_interval_ms / 1000)
@@ -92,6 +97,8 @@ async def scrub_backups(store: StripeStore, peers: PeerGroup, random: Random) ->
             with suppress(*RECOVERABLE_ERRORS):
                 byte_count = await _scrub_backup(store, peers, round_number)
             await wait_for_rate_limit(store.stripe, byte_count)
+            with suppress(*RECOVERABLE_ERRORS):
+                await scrub_copies(round_number)
 
 
 class _Candidate(NamedTuple):

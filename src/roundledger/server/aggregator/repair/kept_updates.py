@@ -10,6 +10,7 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.backups import count_spare_bytes, has_intact_blocks
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.parities import fetch_copy
+from roundledger.server.aggregator.repair.scrubber import wait_for_rate_limit
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -30,6 +31,8 @@ class RemovedDataKeeper:
         # Readers that were not all copied: for lack of space, or because only their sum was left.
         self._omitted: set[RoundReaders] = set()
         self._lost: set[RoundReaders] = set()
+        # By round number: the update indexes of its copies, once they are complete.
+        self._kept_indexes: dict[int, list[int]] = {}
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
         self._eviction_count = 0
@@ -59,10 +62,19 @@ class RemovedDataKeeper:
             else:  # Free space can appear without any change of the store.
                 await asyncio.sleep(POLL_INTERVAL_MS / 1000)
 
+    async def scrub_round(self, round_number: int) -> None:
+        store = self._store
+        for update_index in self._kept_indexes.get(round_number, ()):
+            if not await store.history.find_kept_update(round_number, update_index):
+                self.forget_round(round_number)
+                return
+            await wait_for_rate_limit(store.stripe, store.stripe.payload_bytes)
+
     def forget_round(self, round_number: int) -> None:
         """Copy the round's updates again once the disk has spare space."""
         self._kept = {item for item in self._kept if item.round_number != round_number}
         self._completed_removal = None
+        self._kept_indexes.pop(round_number, None)
         self._eviction_count += 1
         self._store.changes.notify()
 
@@ -74,9 +86,12 @@ class RemovedDataKeeper:
         store, history, number = self._store, self._store.history, readers.round_number
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
+        kept_indexes = []
         for update_index, header in enumerate(content.headers):
-            is_reader = header.body.slot.host_index in readers.host_indexes
-            if not is_reader or await history.find_kept_update(number, update_index):
+            if header.body.slot.host_index not in readers.host_indexes:
+                continue
+            if await history.find_kept_update(number, update_index):
+                kept_indexes.append(update_index)
                 continue
             if (index := await history.find_index(number)) and index.location in PRUNED_LOCATIONS:
                 break
@@ -103,9 +118,11 @@ class RemovedDataKeeper:
                 is_lost = True
             else:
                 await store.backups.write_kept_update(number, update_index, payload)
+                kept_indexes.append(update_index)
         if is_omitted:
             self._omitted.add(readers)
         elif is_lost:
             self._lost.add(readers)
         elif self._eviction_count == eviction_count:
             self._kept.add(readers)
+            self._kept_indexes[number] = kept_indexes
