@@ -183,6 +183,9 @@ class ParticipantContext:
             await asyncio.sleep(backoff_ms * self.session.random.uniform(0.5, 1.5) / 1000)
             backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
 
+    async def load_dataset(self, slot: Slot) -> Dataset:
+        return await self.resources.load_dataset(self.downloader, slot)
+
     async def load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]
     ) -> tuple[Weights, Dataset]:
