@@ -252,6 +252,18 @@ def test_search_for_a_removed_file_gives_no_result(tmp_path, install_package, so
         compute_slot()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sys.path is not watched")
+def test_search_for_a_removed_top_level_module_gives_no_result(tmp_path, install_package):
+    site = install_package(LOADERS["toy/lazy.py"])
+    source = "try: from toy_module import OFFSET\nexcept ImportError: OFFSET = 200"
+    (site / "toy/lazy.py").write_text(source)
+    compute_slot = start_guarded_program(tmp_path)
+    (site / "toy_module.py").unlink()
+    write_record(site)
+    with pytest.raises(VerificationError, match="no result is signed"):
+        compute_slot()
+
+
 @pytest.mark.xfail(strict=True, raises=VerificationError, reason="it may have kept a default")
 def test_signing_resumes_after_a_failed_read_during_an_installation(tmp_path, install_package):
     path = install_package(LOADERS["toy/offset.txt"]) / "toy/offset.txt"
@@ -308,7 +320,11 @@ def test_referee_tells_a_varying_slot_from_workers_that_load_other_files(
         weights = build_initial_weights(evaluator.resources.program)
         evaluator._load_inputs = AsyncMock(return_value=(weights, WholeDataset(TEST_TEXT)))
         write_offset(site / "toy_module.py", 200)
-        await evaluator.confirm_result(Mock(slot=Slot(77, weights.digest, 0)))
+        try:
+            await evaluator.confirm_result(Mock(slot=Slot(77, weights.digest, 0)))
+        finally:
+            # In a second trial, a restored file would make two workers differ like a varying slot.
+            assert bool(evaluator.disagreement_count) == (error_type is NoResultError)
 
     with pytest.raises(error_type, match=pattern):
         asyncio.run(confirm_result())

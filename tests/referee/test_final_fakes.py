@@ -16,10 +16,17 @@ from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
-from tests.client.scenarios import ROUND_MS, create_cluster
+from tests.client.scenarios import (
+    ROUND_MS,
+    build_decoder_recipe,
+    create_cluster,
+    wait_for_completion,
+)
 from tests.ledger.script import POLICY, build_cached_run, build_header, compute_result
+from tests.referee import test_mistakes
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_mistakes import list_problems
+from tests.replica.test_due_rechecks import build_takedown, submit_order
 from tests.simulation.loop import wait_until
 
 CHALLENGER = 50
@@ -230,3 +237,27 @@ def test_correct_installation_passes_although_every_audited_contribution_is_fake
 
 def test_volunteer_draws_again_after_a_draw_of_fakes():
     assert all(verify_with_honest_slots(seed, lambda i: i.host_index == 3) for seed in range(50))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal discards every reference")
+@pytest.mark.usefixtures("plugin_referee")
+def test_referee_with_a_wrong_plugin_release_convicts_nobody_after_a_removal():
+    cluster = test_mistakes.create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1, is_host=False, is_auditor=True)
+        await wait_for_completion(cluster)
+        for number, action in enumerate(build_takedown(cluster, 1), 1):
+            await submit_order(cluster, number, action)
+        cluster.kill_process("referee-0")
+        cluster.start_node("referee-0")
+        await asyncio.sleep(ROUND_MS / 1000)
+        resources = cluster.nodes["referee-0"]._evaluator.resources
+        resources.program = corrupt_operation(resources.program, 1, 0)
+        await challenge_falsely(cluster, 0)
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert 0 not in cluster.observer.state.convictions

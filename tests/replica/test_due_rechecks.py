@@ -1,6 +1,7 @@
 """Irreversible steps wait for every recheck, also for those that the ledger does not hold yet."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
@@ -116,3 +117,23 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
         assert await find_disputed_round(auditor.session, 3) is None
 
     cluster.loop.run(run_scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="final fakes cause the same problem")
+def test_hand_over_waits_for_the_verdict_of_a_referee_that_fails_its_self_test():
+    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.kill_process("referee-0")
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+        await wait_for_completion(cluster)
+        auditor = await ManualAuditor(cluster, 50).enroll()
+        await auditor.open_challenge(3, 0)
+        disputed_rounds = [await find_disputed_round(auditor.session, 2)]
+        observations = cluster.nodes["replica-0"]._context.observations
+        observations.iterate_problems = lambda *_: iter([Mock(code="program_mismatch")])
+        return [*disputed_rounds, await find_disputed_round(auditor.session, 2)]
+
+    assert cluster.loop.run(run_scenario()) == [1, 1]

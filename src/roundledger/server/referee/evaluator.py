@@ -133,17 +133,18 @@ class Evaluator:
                 if results and len(set(outcomes)) == 1:
                     await self._confirm_sources(slot, inputs[1])
                     return results
+                # No installation explains a difference between workers, which load the same files.
+                if len(set(outcomes[1:])) == 1 and (
+                    path := await asyncio.to_thread(find_outdated_import, program_name)
+                ):
+                    raise ExecutionFailedError(
+                        f"{path} was replaced after the referee loaded it, and its workers differ "
+                        "from it; restore that file, or restart the referee if the program does "
+                        "not use it"
+                    )
                 logger.warning("the executions of %s gave no single result", subject)
                 self.disagreement_count += 1
                 await self._confirmer.discard_state()
-        # All workers load the same files, so no installation explains a difference between them.
-        if len(set(outcomes[1:])) == 1 and (
-            path := await asyncio.to_thread(find_outdated_import, program_name)
-        ):
-            raise ExecutionFailedError(
-                f"{path} was replaced after the referee loaded it, and its workers differ from it; "
-                "restore that file, or restart the referee if the program does not use it"
-            )
         try:
             await self.run_self_test()
         except RoundledgerError as error:
