@@ -72,7 +72,7 @@ class TerminalDemoView:
             f"on {recipe.dataset.byte_count:,} bytes of text",
             Nodes=f"{len(manifest.replica_keys)} replicas, {manifest.aggregator_count} aggregators "
             "and a referee, each in its own process",
-            Volunteers=f"{manifest.policy.start_host_count} hosts, which also audit each other",
+            Volunteers=f"{manifest.policy.start_host_count} hosts, of which the honest ones audit",
             Cheaters=f"{', '.join(cheaters)} (unknown to the nodes)" if cheaters else "none",
             Loss=f"{_format_loss(loss)} nats per held-out byte",
         )

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from roundledger.client.context import ParticipantSettings
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
@@ -34,6 +35,8 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run
+from roundledger.server.config import NodeSettings
+from roundledger.server.referee.settings import RefereeSettings
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.program import Program
 from roundledger.training.registry import build_initial_weights, load_program
@@ -50,6 +53,8 @@ MIN_ROUND_SECONDS = 60
 ROUND_SECONDS_PER_HOST = 0.2
 # The slowest host takes this long over a slot, or a small run would be too fast to follow.
 SLOT_DURATION_MS = 400
+# Only a game names the false operation, so a faster re-execution waits for its end.
+PROMPT_GAME_MS = 3_600_000
 # Cheater i falsifies this operation in local step i + 1, wrapping around.
 CORRUPTED_OPERATION_SUFFIX = "layer1.mlp.up"
 
@@ -152,7 +157,7 @@ def _build_run_settings(settings: DemoSettings) -> RunSettings:
         name="demo",
         training=TrainingSettings(program_settings={"shard_count": host_count}),
         rounds=RoundSettings(
-            # A cold party's game stays prompt, so that the conviction names an operation.
+            # A party's first move may wait for its kernels to load.
             move_timeout_seconds=60,
             round_seconds=max(MIN_ROUND_SECONDS, ROUND_SECONDS_PER_HOST * host_count),
             window_seconds=DEFAULT_WINDOW_ROUNDS * SLOT_DURATION_MS / 1000,
@@ -162,6 +167,7 @@ def _build_run_settings(settings: DemoSettings) -> RunSettings:
         ),
         audits=AuditSettings(audit_rate=1),
         cluster=ClusterSettings(beacon_length=BEACON_LENGTH),
+        nodes=NodeSettings(referee=RefereeSettings(prompt_game_ms=PROMPT_GAME_MS)),
     )
 
 
@@ -187,7 +193,9 @@ def _build_host_specs(
     for index, invitation in enumerate(invitations):
         behaviors: list[AnyBehavior] = [faults[index]] if index in faults else []
         duration_ms = SLOT_DURATION_MS * (index + 1) // settings.host_count
-        specs.append(ParticipantSpec(invitation, (*behaviors, Straggle(duration_ms))))
+        # A challenger's own conviction would end its game against another cheater without a proof.
+        roles = ParticipantSettings(is_auditor=index not in faults)
+        specs.append(ParticipantSpec(invitation, (*behaviors, Straggle(duration_ms)), roles))
     return specs
 
 
