@@ -13,8 +13,7 @@ An independent test of these fixes found a regression: two equal exclusions shar
 Each command now has its own (`test_a_refused_exclusion_keeps_the_hashes_of_a_concurrent_one`). `submit` also lacked the check of the recommended round
 (`test_submit_checks_the_recommended_round_of_a_new_withdrawal`).
 
-**Open.** An exclusion that was signed with `--output` and never applied still refuses a continuation. No fix was attempted: to `init`, it looks like one that a
-restored parent has lost, and ignoring that would publish the data again. `test_an_unapplied_exclusion_file_refuses_no_continuation` is expected to fail.
+**Open.** An exclusion that was signed with `--output` and never applied has [its own entry](unlisted-exclusions.md).
 
 On another computer, the lower generation remains, and its test is expected to fail. Only the volunteers then know the lost generation, and a lower one looks to them
 exactly like a replaced key. A rotation after that time works, as does deleting their `*.generations`.

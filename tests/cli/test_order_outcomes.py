@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 from contextlib import contextmanager
+from itertools import count
 from unittest.mock import patch
 
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.requests import open_session, submit_orders
-from roundledger.owner.signing import Owner
+from roundledger.owner.signing import Owner, read_order_file, write_order_file
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
@@ -330,3 +331,36 @@ def test_repeated_signing_leaves_no_unconfirmed_order(path, tmp_path):
     run_json("submit", path, tmp_path / "order", "--sign-again")
     run_json("amend", "add-referee", path)
     assert len(list_actions(path, orders.AddReferee)) == 2
+
+
+def convert_to_earlier_release(path, order_paths):
+    """Number the files' orders from 1, and keep no record of them, as release 0.2.0 does."""
+    owner, numbers = Owner(path), count(1)
+    for order_path in order_paths:
+        actions = [order.body.action for order in read_order_file(order_path, owner.run)]
+        bodies = [orders.Order(next(numbers), action) for action in actions]
+        write_order_file(order_path, [owner.key.sign(owner.run.run_id, body) for body in bodies])
+    (path / "owner/original-numbers.bin").unlink()
+
+
+@pytest.mark.parametrize("later_command", [None, "beacon", "keys"])
+def test_overtaken_rotation_of_an_earlier_release_is_completed(tmp_path, later_command):
+    path = create_small_run(tmp_path / "run", replica_count=3).directory.path
+    rotation_path, key = create_rotation(path, "rotation")
+    later_paths = []
+    for arguments in [("beacon", path)] + [("keys", path, "replica-1")] * (later_command == "keys"):
+        later_paths.append(tmp_path / arguments[0])
+        run_json("amend", *arguments, "--output", later_paths[-1])
+    convert_to_earlier_release(path, [rotation_path, *later_paths])
+    if later_command == "beacon":
+        later_paths.append(tmp_path / "newest")
+        run_json("amend", "beacon", path, "--output", later_paths[-1])
+    with start_cluster(path):
+        for order_path in later_paths:
+            run_json("submit", path, order_path)
+        for _ in range(2):
+            result = run_command("submit", path, rotation_path, "--sign-again")
+            assert result.returncode == (later_command == "keys"), result.stderr
+        assert (key in list_keys(path)) == (later_command != "keys")
+        beacon = read_order_file(rotation_path, Owner(path).run)[-1].body.action
+        assert list_actions(path, orders.ReplaceBeacon).count(beacon) == (later_command is None)

@@ -12,6 +12,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import AuditPolicy, PolicyV2, sign_manifest
 from roundledger.server.config import read_key_file, read_manifest
+from roundledger.storage.local_files import write_file
 from roundledger.storage.settings_files import read_settings
 from tests.support.commands import create_small_run
 
@@ -175,3 +176,19 @@ def test_creation_keeps_the_incomplete_downloads_of_other_programs(tmp_path):
         path.touch()
     create_small_run(tmp_path, replica_count=1)
     assert all(path.exists() for path in paths)
+
+
+@pytest.mark.parametrize("phase", ["shards", "staging", "publishing"])
+def test_creation_replaces_the_interrupted_attempt_of_an_earlier_release(tmp_path, phase):
+    staging_path = tmp_path / ".incomplete"
+    if phase == "shards":
+        write_file(staging_path / "shards/shard-v1-000000.bin", b"tokens")
+    else:
+        create_small_run(staging_path / "files", replica_count=1).directory.run_file_path.unlink()
+        (staging_path / "lock").touch()
+    if phase == "publishing":
+        (staging_path / "publishing").touch()
+        for name in ("urls.toml", "nodes", "owner"):
+            (staging_path / "files" / name).rename(tmp_path / name)
+    create_small_run(tmp_path, replica_count=1)
+    assert not any(tmp_path.glob(".*incomplete"))

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from roundledger.owner.credentials import reissue_server_identity
 from roundledger.owner.handover import build_successor_settings
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.successor_cluster import apply_deployment
@@ -42,3 +43,16 @@ def test_draft_keeps_the_referees_and_the_machines_without_a_replica(tmp_path):
     settings = apply_deployment(build_successor_settings(owner), owner.directory, [])
     urls = plan_placement(replace(settings.cluster, first_port=7400), 1).build_urls()
     assert urls == owner.directory.read_urls().urls
+
+
+@pytest.mark.parametrize("change", ["proxy", "peer_addresses", "certificates"])
+def test_draft_follows_a_renamed_machine_but_no_proxy(tmp_path, change):
+    owner = create_small_run(tmp_path, machines=MACHINES)
+    paths = tmp_path.glob("nodes/*/node.toml") if change == "peer_addresses" else ()
+    for path in (owner.directory.urls_path, *paths):
+        path.write_text(path.read_text().replace("a.invalid", "other.invalid"))
+    for name in ("replica-0", "aggregator-0", "referee-0") if change == "certificates" else ():
+        reissue_server_identity(owner, name)
+    cluster = apply_deployment(build_successor_settings(owner), owner.directory, []).cluster
+    expected = ("a.invalid" if change == "proxy" else "other.invalid", *MACHINES[1:])
+    assert (cluster.machines, cluster.referee_machines) == (expected, ())

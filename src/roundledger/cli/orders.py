@@ -329,6 +329,7 @@ def _submit_and_report(
     submit_orders: Callable[[Session], Awaitable[Sequence[Signed[Order]]]],
     as_json: bool,
 ) -> None:
+    from roundledger.owner.excluded_documents import save_applied_ranges
     from roundledger.owner.orders import describe_order
     from roundledger.owner.referees import record_membership
     from roundledger.protocol.orders import ExcludeData
@@ -337,14 +338,17 @@ def _submit_and_report(
         return await submit_orders(session), session.position
 
     orders, position = query_cluster(directory, submit_and_locate)
+    actions = [order.body.action for order in orders]
+    exclusions = [action for action in actions if isinstance(action, ExcludeData)]
+    for exclusion in exclusions:
+        save_applied_ranges(directory.owner_path, exclusion.ranges)
     print_report(
         {"orders": [order.body for order in orders], "position": position},
         *(f"Order {describe_order(order)} is in the ledger." for order in orders),
         as_json=as_json,
     )
-    actions = [order.body.action for order in orders]
     record_membership(directory, actions)
-    if any(isinstance(action, ExcludeData) for action in actions):
+    if exclusions:
         _report_successor(directory)
         if parent := directory.read_run().manifest.parent:
             print_notes(

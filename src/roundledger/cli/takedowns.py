@@ -81,7 +81,7 @@ def exclude_data(
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
     ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
-    from roundledger.owner.excluded_documents import save_documents
+    from roundledger.owner.excluded_documents import save_applied_ranges, save_documents
     from roundledger.owner.signing import Owner
     from roundledger.owner.takedowns import build_exclusion
     from roundledger.protocol.replies import InvalidRequestError
@@ -105,6 +105,7 @@ def exclude_data(
     if (documents or not output) and not is_unconfirmed:
         new_ranges = _query_planner(directory, lambda planner: planner.select_new_ranges(ranges))
         if not (new_ranges or output):
+            save_applied_ranges(owner.directory.owner_path, ranges)
             print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
             return
         action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])

@@ -143,10 +143,16 @@ def _read_certified_hosts(directory: RunDirectory) -> dict[str, str]:
     """urls.toml can name a cache or lack a referee, so it only replaces a lost certificate."""
     hosts = {name: _read_host(directory, name) for name in directory.read_urls().urls}
     for name in read_peer_certificates(directory):
-        path = directory.get_node_directory(name).path / SERVER_IDENTITY_FILE
-        with suppress(RoundledgerError, ValueError):
-            hosts[name] = decode_server_host(_read_pem(path))
+        if host := read_certified_host(directory, name):
+            hosts[name] = host
     return hosts
+
+
+def read_certified_host(directory: RunDirectory, node_name: str) -> str | None:
+    path = directory.get_node_directory(node_name).path / SERVER_IDENTITY_FILE
+    with suppress(RoundledgerError, ValueError):
+        return decode_server_host(_read_pem(path))
+    return None
 
 
 def _read_pem(path: Path) -> bytes:

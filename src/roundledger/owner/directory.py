@@ -10,14 +10,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from roundledger.network.tls import CertificateId, ServerTrust
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.server.config import MANIFEST_FILE, NodeDirectory, read_manifest
 from roundledger.storage.local_files import read_record_file, write_file, write_record_file
 from roundledger.storage.settings_files import format_settings, read_settings
-from roundledger.storage.staging import check_unused
+from roundledger.storage.staging import STAGING_NAME, check_unused
 
 _REVOCATIONS_KIND = "revoked-certificates"
+_EARLIER_STAGING_NAME = ".incomplete"
 
 
 class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
@@ -70,7 +71,10 @@ class RunDirectory:
         return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
 
     def check_unused(self) -> None:
-        """Raise if creating a run here would replace a file."""
+        """Raise if creating a run here would replace a file that no interrupted attempt wrote."""
+        earlier_path, staging_path = self.path / _EARLIER_STAGING_NAME, self.path / STAGING_NAME
+        if _is_staged_run(earlier_path) and not staging_path.exists():
+            earlier_path.rename(staging_path)  # It can hold the owner's key and the dataset.
         check_unused(self.path, self.list_created_names())
 
     def read_run(self) -> Run:
@@ -114,6 +118,19 @@ class RunDirectory:
 
     def get_node_directory(self, node_name: str) -> NodeDirectory:
         return NodeDirectory(self.nodes_path / node_name)
+
+
+def _is_staged_run(path: Path) -> bool:
+    """Download tools use the name `_EARLIER_STAGING_NAME` too."""
+    if not {item.name for item in path.glob("*")} <= {"files", "lock", "publishing", "shards"}:
+        return False
+    staged = RunDirectory(path / "files")
+    # The URLs are staged first, and the manifest leaves last.
+    for read_part in (staged.read_urls, staged.read_run):
+        with suppress(RoundledgerError, OSError):
+            read_part()
+            return True
+    return any(path.glob("shards/shard-v1-*.bin"))
 
 
 def _is_locked(path: Path) -> bool:

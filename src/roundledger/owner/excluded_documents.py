@@ -5,6 +5,7 @@ This stays in `owner/`: a public hash of a short document would let anybody gues
 
 import secrets
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from roundledger.owner.fingerprints import (
@@ -13,12 +14,15 @@ from roundledger.owner.fingerprints import (
     Fingerprint,
     build_fingerprint,
 )
+from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, merge_exclusions, merge_ranges
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.dataset import PartialDataset
 
 _FILE_KIND = "excluded-documents"
+_APPLIED_KIND = "applied-exclusion"
 
 
 class _Documents(Record, frozen=True):
@@ -45,23 +49,57 @@ def save_documents(
     return new_paths
 
 
-def _iterate_records(directory: Path) -> Iterator[_Documents]:
-    for path in sorted(directory.glob("excluded-*.bin")):
-        yield read_record_file(path, _FILE_KIND, _Documents)
+def save_applied_ranges(directory: Path, ranges: Sequence[ChunkRange]) -> None:
+    """A restored ledger can lack them. Without `directory`, the file goes to the run directory."""
+    name = f"{_APPLIED_KIND}-{hash_values(_APPLIED_KIND, ranges).hex()[:16]}.bin"
+    path = (directory if directory.is_dir() else directory.parent) / name
+    with suppress(RoundledgerError):  # `submit` needs no writable directory.
+        write_record_file(path, _APPLIED_KIND, ranges)
+
+
+def _read_records(directory: Path) -> dict[Path, _Documents]:
+    paths = sorted(directory.glob("excluded-*.bin"))
+    return {path: read_record_file(path, _FILE_KIND, _Documents) for path in paths}
+
+
+def _select_records(
+    directory: Path, excluded_ranges: Sequence[ChunkRange], *, is_applied: bool
+) -> dict[Path, _Documents]:
+    ranges = list(excluded_ranges)
+    for location in (directory, directory.parent):
+        for path in location.glob(f"{_APPLIED_KIND}-*.bin"):
+            ranges += read_record_file(path, _APPLIED_KIND, list[ChunkRange])
+    applied = merge_ranges(ranges)
+    return {
+        path: record
+        for path, record in _read_records(directory).items()
+        if (merge_ranges((*applied, *record.ranges)) == applied) == is_applied
+    }
+
+
+def read_unlisted_fingerprints(
+    directory: Path, excluded_ranges: Sequence[ChunkRange]
+) -> dict[Path, Sequence[Fingerprint]]:
+    """Return those of exclusions that were signed, and are not known to have been applied."""
+    records = _select_records(directory, excluded_ranges, is_applied=False)
+    return {path: record.fingerprints for path, record in records.items()}
+
+
+def describe_unlisted_record(path: Path) -> str:
+    return f"Not checked: the data of {path}, whose exclusion the ledger does not list."
 
 
 def has_document_records(directory: Path, exclusions: Sequence[Exclusion]) -> bool:
     """An `owner/` of release 0.2.0, or from a backup, lacks some."""
-    ranges = merge_ranges(item for record in _iterate_records(directory) for item in record.ranges)
+    records = _read_records(directory).values()
+    ranges = merge_ranges(item for record in records for item in record.ranges)
     return merge_ranges((*ranges, *merge_exclusions(exclusions))) == ranges
 
 
 def iterate_document_fingerprints(
     directory: Path, excluded_ranges: tuple[ChunkRange, ...], chunks: PartialDataset
 ) -> Iterator[Fingerprint]:
-    for record in _iterate_records(directory):
-        if merge_ranges((*excluded_ranges, *record.ranges)) != excluded_ranges:
-            continue
+    for record in _select_records(directory, excluded_ranges, is_applied=True).values():
         yield from record.fingerprints
         for item in (range(*bounds) for bounds in record.byte_ranges):
             if len(item) >= MIN_CHUNK_BYTES and not chunks.list_missing_chunks([item]):

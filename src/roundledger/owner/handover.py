@@ -18,7 +18,12 @@ from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
-from roundledger.owner.excluded_documents import has_document_records, iterate_document_fingerprints
+from roundledger.owner.excluded_documents import (
+    describe_unlisted_record,
+    has_document_records,
+    iterate_document_fingerprints,
+    read_unlisted_fingerprints,
+)
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
@@ -198,7 +203,7 @@ class Predecessor:
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
             successor.checked_exclusions.update(exclusions)
-        # Also the documents that `data exclude` recorded without finding them.
+        # Also the documents that `data exclude` recorded without finding them, and lost orders.
         saved.update(
             iterate_document_fingerprints(
                 owner_path, (), PartialDataset(run.manifest.recipe.dataset)
@@ -212,6 +217,9 @@ class Predecessor:
         with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
             await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
+        ranges = [item for action in exclusions for item in action.ranges]
+        for path in read_unlisted_fingerprints(owner_path, ranges) if ancestry else ():
+            self.report_progress(describe_unlisted_record(path))
         return orders
 
     async def _check_ancestors(self, successor: Successor, ancestry: Ancestry) -> None:

@@ -1,7 +1,7 @@
 """Collects what the ancestors of a new run have excluded, and checks its dataset."""
 
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -13,10 +13,15 @@ from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import (
     ExcludedData,
+    ExcludedDataError,
     check_fingerprints,
     fetch_excluded_data,
 )
-from roundledger.owner.excluded_documents import iterate_document_fingerprints
+from roundledger.owner.excluded_documents import (
+    describe_unlisted_record,
+    iterate_document_fingerprints,
+    read_unlisted_fingerprints,
+)
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.settings import ParentSettings
@@ -26,8 +31,8 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.takedowns import ChunkRange
-from roundledger.training.dataset import Dataset, PartialDataset, count_chunks
+from roundledger.protocol.takedowns import merge_exclusions
+from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.checkpoint_source import read_source
 
@@ -64,6 +69,8 @@ class ParentExclusions:
     # From the `owner/` of `_parent`.
     saved: set[Fingerprint] = field(default_factory=set)
     _parent: _Ancestor | None = None
+    # By file in that `owner/`. Their orders may never have been applied.
+    _unlisted: dict[Path, Sequence[Fingerprint]] = field(default_factory=dict)
 
     async def collect_exclusions(
         self, path: Path, settings: ParentSettings, parent: ParentCheckpoint
@@ -80,7 +87,8 @@ class ParentExclusions:
         revoked = directory.read_revocations() if directory else frozenset()
         self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, revoked)
         own = await self._ask_run(self._parent, is_required=bool(parent.urls))
-        if len(own.exclusions if own else ()) < source.exclusion_count:
+        listed = own.exclusions if own else ()
+        if is_incomplete := len(listed) < source.exclusion_count:
             if not self.skips_failures:
                 raise ConfigurationError(
                     "the parent run had excluded data when the checkpoint was fetched, and no "
@@ -88,12 +96,16 @@ class ParentExclusions:
                     f"from your files and pass {self.skip_option}"
                 )
             self.notes.append("Not checked: all of the data that the parent run had excluded.")
-        if own and directory:
-            self.saved.update(own.list_document_fingerprints(directory.owner_path))
-        elif directory:
-            chunks = PartialDataset(parent.recipe.dataset)
-            ranges = (ChunkRange(0, count_chunks(chunks.spec)),)
+        if directory:
+            chunks = own.chunks if own else PartialDataset(parent.recipe.dataset)
+            ranges = merge_exclusions(listed)
             self.saved.update(iterate_document_fingerprints(directory.owner_path, ranges, chunks))
+            unlisted = read_unlisted_fingerprints(directory.owner_path, ranges)
+            if own and not is_incomplete:
+                self.notes += map(describe_unlisted_record, unlisted)
+            else:
+                self._unlisted = unlisted
+                self.saved.update(*unlisted.values())
         await self.ask_ancestors(parent.manifest, parent.ancestry)
         if self.excluded and not directory:
             self.notes.append(
@@ -129,11 +141,27 @@ class ParentExclusions:
             checks.append((self._parent, partial(check_fingerprints, dataset, recipe, self.saved)))
         for run, check in checks:
             source = run.open_session(), run.manifest, run.shards_path
-            with ignore_chunk_matches(ignores_chunks, self.notes.append):
+            with (
+                self._name_unlisted_records(),
+                ignore_chunk_matches(ignores_chunks, self.notes.append),
+            ):
                 await check_unless_shared(check, *source, self.saved)
         return self.saved.union(
             *(build_fingerprints(item.chunks, item.served_indexes) for _, item in self.excluded)
         )
+
+    @contextmanager
+    def _name_unlisted_records(self) -> Iterator[None]:
+        try:
+            yield
+        except ExcludedDataError as error:
+            for path, fingerprints in self._unlisted.items():
+                if error.offsets.keys() & fingerprints:
+                    raise ConfigurationError(
+                        f"{error}. No replica lists that exclusion: if its order was never "
+                        f"applied, delete {path} instead"
+                    ) from error
+            raise
 
     async def _ask_run(self, run: _Ancestor, is_required: bool) -> ExcludedData | None:
         if run.manifest.format_version == 1:

@@ -14,6 +14,7 @@ from roundledger.owner.orders import (
 )
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.order_authorization import MIN_AUTHORIZED_NUMBER
 from roundledger.protocol.orders import (
     Action,
     AddReferee,
@@ -44,15 +45,36 @@ def _replaces_secret(later: Action, earlier: Action) -> bool:
     return False
 
 
+def _is_latest_rotation(
+    owner: Owner, orders: Sequence[Signed[Order]], applied: Sequence[Signed[Order]]
+) -> bool:
+    """Return whether `orders` replace a replica's key, and no later leak has replaced another."""
+    original_numbers = owner.read_original_numbers()
+    numbers = {
+        order.action: original_numbers.get(order.action) or order.sequence_number
+        for order in (item.body for item in (*applied, *orders))
+        if isinstance(order.action, ReplaceReplicaKey)
+    }
+    latest_action = max(numbers, key=numbers.__getitem__, default=None)
+    return any(item.body.action == latest_action for item in orders)
+
+
 def _find_replacement(
-    owner: Owner, order: Order, applied: Sequence[Signed[Order]]
+    owner: Owner, order: Order, applied: Sequence[Signed[Order]], is_latest_rotation: bool
 ) -> Signed[Order] | None:
     """Return an order that has replaced the secret of `order`, or activated a newer secret."""
     original_numbers, is_applied = owner.read_original_numbers(), False
     own_number = original_numbers.get(order.action) or order.sequence_number
     for item in applied:
         number = original_numbers.get(item.body.action) or item.body.sequence_number
-        is_later = is_applied or number > own_number
+        # Earlier releases recorded no age, so their beacon may be one from before the leak.
+        is_ignored = (
+            is_latest_rotation
+            and isinstance(order.action, ReplaceBeacon)
+            and not original_numbers.get(item.body.action)
+            and number < MIN_AUTHORIZED_NUMBER
+        )
+        is_later = is_applied or (number > own_number and not is_ignored)
         if is_later and _replaces_secret(item.body.action, order.action):
             return item
         is_applied |= item.body.action == order.action
@@ -84,10 +106,11 @@ async def sign_orders_again(
     """Apply those of `orders` whose effect is missing. All are checked before the first is sent."""
     await skip_used_numbers(session, owner)
     applied, result, numbers = await fetch_orders(session, owner.run), Renumbering(), {}
+    is_latest_rotation = _is_latest_rotation(owner, orders, applied)
     for order in orders:
         action = order.body.action
         equal_orders = [item for item in applied if item.body.action == action]
-        if replacement := _find_replacement(owner, order.body, applied):
+        if replacement := _find_replacement(owner, order.body, applied, is_latest_rotation):
             if not (equal_orders or isinstance(action, AddReferee)):
                 _check_known_age(owner, order, replacement)
             cause = f"{describe_order(order)} is replaced by order {describe_order(replacement)}"

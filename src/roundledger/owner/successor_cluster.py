@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 from msgspec.structs import replace
 
 from roundledger.network.tls import parse_address, select_valid_urls
+from roundledger.owner.credentials import read_certified_host
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import LOOPBACK_HOST, normalize_host, plan_placement
 from roundledger.owner.referees import apply_membership
@@ -36,6 +37,9 @@ def apply_deployment(
         own_certificates=directory.read_urls().own_certificates,
     )
     peers = {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
+    for name in hosts.keys() & directory.read_urls().urls:
+        if hosts[name] not in peers:  # A proxy, unless the node is certified for that name.
+            hosts[name] = read_certified_host(directory, name) or hosts[name]
     cluster = _apply_hosts(cluster, hosts, peers, has_referee_orders)
     return replace(
         settings,

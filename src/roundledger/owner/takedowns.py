@@ -51,6 +51,7 @@ from roundledger.protocol.takedowns import (
     RemovedChunks,
     RoundReaders,
     contains_chunk,
+    count_kept_chunks,
     list_range_indexes,
     merge_exclusions,
     merge_ranges,
@@ -74,6 +75,8 @@ def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeDa
         raise ConfigurationError("the dataset has no whole chunk of training data")
     if len(ranges) > MAX_EXCLUDED_RANGES:
         raise ConfigurationError(f"{len(ranges)} ranges exceed the limit of {MAX_EXCLUDED_RANGES}")
+    if not count_kept_chunks(ranges, training_chunk_count):
+        raise ConfigurationError("the exclusion would leave no training data")
     return ExcludeData(ranges, training_chunk_count)
 
 

@@ -1,0 +1,12 @@
+# `hand-over` put the successor on a proxy
+
+**Found** as a lead by an independent test of the owner's commands, by a model that had not written the code, and reproduced by the test below.
+
+**Symptom.** If `urls.toml` named a proxy for a machine, the draft listed the proxy in its place. One proxy for all machines would have left a single machine.
+
+**Cause.** The draft took each host of that file for a [renamed machine](successor-on-retired-machines.md).
+
+**Fix.** The documented rename also edits the peer addresses and certifies the node. A name with neither is a proxy, and the draft takes the name in the node's certificate.
+The peer address would not do, because it can be private. A name for which the owner has run `amend certificate` still counts as the machine's.
+
+**Test.** `test_draft_follows_a_renamed_machine_but_no_proxy` in `tests/owner/test_successor_cluster.py`.

@@ -1,0 +1,21 @@
+# Exclusions that the parent's ledger does not list
+
+**Found by** an independent test of the owner's commands, by a model that had not written the code. The last two rows came from reading the same code for the opposite mistake.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `submit` refused an exclusion of the whole text, and `init --from --parent-directory` then refused that text | `--output` saved the hashes of an order that no ledger can accept | `data exclude` refuses it first |
+| For a file that was never submitted, `init` named no way to go on | The error did not tell such hashes from those of an applied order | It names the file to delete |
+| After a restore of the nodes, `hand-over` accepted the data of a confirmed exclusion that the backup lacked. So did `init --from`, if the ledger listed any other exclusion | Saved hashes counted only if the ledger listed their chunks | `data exclude` and `submit` record each confirmed exclusion, which then always counts |
+| `init --from --skip-exclusions` accepted such data although the checkpoint showed that the ledger had lost exclusions | The same | All saved hashes count then |
+
+**The attempt that failed.** With the new record, I let `init` ignore an unconfirmed exclusion whenever the parent answers. The expected failure
+`test_an_unapplied_exclusion_file_refuses_no_continuation` then passed. But I submitted the file from a directory with only `manifest.bin` and `urls.toml`, as the manual
+allows, and restored the nodes: `init` created a run on the excluded data. The attempt is undone.
+
+**No fix exists** that accepts the first case and refuses the second, because the run directory, the checkpoint and the ledger are the same in both. Only the owner knows which one it is.
+A refusal costs one `rm`, and the other mistake publishes the data again, so `init` keeps refusing. Where the commands have always accepted an unsubmitted file, they now name it.
+
+**Cost.** One small file per exclusion. Earlier releases wrote none, and repeating `data exclude` adds it.
+
+**Tests.** `tests/owner/test_lost_exclusions.py`, on real nodes.
