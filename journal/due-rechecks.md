@@ -24,8 +24,8 @@ A later independent test acted one step earlier, while the challenge of round 8 
 pass of a fake in round 4. Both now also wait for every pending verdict that can disprove a pass, in whichever round.
 
 That wait had no end in a plug-in's run of [final fakes](final-fakes-as-references.md), as a third independent test showed: no verdict comes, and a hand-over is the remedy. It no longer applies
-while every referee reports `program_mismatch`. The owner must then choose the checkpoint without a verdict, as before. A wrong installation reports the same code, so until that is repaired
-a removal can again overtake the verdict. Keeping the wait for removals would block a takedown for good.
+while every referee [reports such a run](verdicts-during-a-mismatch.md). The owner must then choose the checkpoint without a verdict, as before.
+Keeping the wait for removals would block a takedown for good.
 
 **Cost.** After a conviction of colluders, both commands wait for one re-execution per voided contribution, and so need a working referee.
 

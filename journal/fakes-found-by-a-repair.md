@@ -13,9 +13,8 @@ aggregator restored the fake from its parity, and never asked again.
 Answering only after the verdict was rejected. A plug-in's referee first needs the weights of the latest final round, and after the loss of a group those
 can depend on that very repair.
 
-A later independent test found a gap (`tests/referee/test_suspect_cases.py`):
-`data remove` does not wait for such a case, because no replica knows it. The referee can then confirm nothing, and only logs a warning. That is open, with no attempt made: the ledger would have to hold the case.
+A later independent test found that `data remove` did not wait for such a case. [The ledger now holds it too](rechecks-of-suspected-fakes.md).
 
-**Limit.** If that referee's disk fails too before the verdict, the fake stays what it was before: [one that the audits missed](limits-of-audits.md).
+**Limit.** In version 1, if that referee's disk fails too before the verdict, the fake stays what it was before: [one that the audits missed](limits-of-audits.md).
 
 **Test.** `test_fake_that_a_repair_has_found_convicts_despite_a_fault` in `tests/referee/test_repaired_updates.py`.

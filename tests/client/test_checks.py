@@ -231,7 +231,9 @@ def test_reference_is_an_audited_contribution_on_its_own_base(keyed_run):
     assert asyncio.run(fetch_base_weights(reader, run.manifest, replies[0])) == (ONE,)
     with pytest.raises(ReferenceMismatchError, match="final round 2"):
         asyncio.run(
-            verify_against_references(run, reader, 3, AsyncMock(return_value=build_execution(ZERO)))
+            verify_against_references(
+                run, Mock(), reader, 3, AsyncMock(return_value=build_execution(ZERO))
+            )
         )
 
 

@@ -6,15 +6,18 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from roundledger.client.reader import Reader
 from roundledger.client.reference import ReferenceMismatchError, verify_against_references
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.owner.parent import find_disputed_round
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.entries import RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
+from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from tests.client.scenarios import (
     ROUND_MS,
@@ -26,7 +29,12 @@ from tests.ledger.script import POLICY, build_cached_run, build_header, compute_
 from tests.referee import test_mistakes
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_mistakes import list_problems
-from tests.replica.test_due_rechecks import build_takedown, submit_order
+from tests.replica.test_due_rechecks import (
+    build_takedown,
+    finalize_fakes,
+    publish_referee_problems,
+    submit_order,
+)
 from tests.simulation.loop import wait_until
 
 CHALLENGER = 50
@@ -46,6 +54,30 @@ def create_audited_cluster(host_count, **audit_fields):
         window_ms=3 * ROUND_MS,
         audit=AuditPolicy(sample_ppm=MILLION, **audit_fields),
     )
+
+
+async def start_colluding_auditors(cluster):
+    cluster.start_nodes()
+    for index in (10, 11):
+        cluster.start_participant(index, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+    await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 2)
+
+
+async def finalize_honest_round(cluster):
+    cluster.start_nodes()
+    for index in range(3):
+        cluster.start_participant(index, is_auditor=True)
+    await cluster.wait_for_state(lambda state: state.final_round)
+
+
+async def remove_first_chunk(cluster):
+    for number, action in enumerate(build_takedown(cluster, 1), 1):
+        await submit_order(cluster, number, action)
+
+
+def install_wrong_release(cluster):
+    resources = cluster.nodes["referee-0"]._evaluator.resources
+    resources.program = corrupt_operation(resources.program, 1, 0)
 
 
 async def challenge_falsely(cluster, host_index):
@@ -77,12 +109,7 @@ def test_one_honest_host_lets_the_referee_of_a_plugin_convict(has_honest_final_w
     cluster = create_audited_cluster(3 + has_honest_final_work, repeat_ppm=MILLION)
 
     async def run_scenario():
-        cluster.start_nodes()
-        for index in (10, 11):
-            cluster.start_participant(
-                index, is_host=False, is_auditor=True, behaviors=[PassFakes()]
-            )
-        await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 2)
+        await start_colluding_auditors(cluster)
         for index in range(3):
             cluster.start_participant(index, behaviors=[CorruptOperation()])
         if not has_honest_final_work:
@@ -106,12 +133,8 @@ def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
     cluster = create_audited_cluster(3)
 
     async def run_scenario():
-        cluster.start_nodes()
-        for index in range(3):
-            cluster.start_participant(index, is_auditor=True)
-        await cluster.wait_for_state(lambda state: state.final_round)
-        resources = cluster.nodes["referee-0"]._evaluator.resources
-        resources.program = corrupt_operation(resources.program, 1, 0)
+        await finalize_honest_round(cluster)
+        install_wrong_release(cluster)
         await challenge_falsely(cluster, 0)
         await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
         await asyncio.sleep(10 * ROUND_MS / 1000)
@@ -125,12 +148,7 @@ def test_honest_host_ends_a_mismatch_after_a_conviction_has_voided_every_referen
     cluster = create_audited_cluster(1)
 
     async def run_scenario():
-        cluster.start_nodes()
-        for index in (10, 11):
-            cluster.start_participant(
-                index, is_host=False, is_auditor=True, behaviors=[PassFakes()]
-            )
-        await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 2)
+        await start_colluding_auditors(cluster)
         cluster.start_participant(0, behaviors=[CorruptOperation()])
         state = await cluster.wait_for_state(lambda state: state.final_round)
         challenger = await ManualAuditor(cluster, CHALLENGER).enroll()
@@ -156,12 +174,9 @@ def test_case_that_waits_for_a_reference_is_not_executed_again():
     cluster = create_audited_cluster(3)
 
     async def run_scenario():
-        cluster.start_nodes()
-        for index in range(3):
-            cluster.start_participant(index, is_auditor=True)
-        await cluster.wait_for_state(lambda state: state.final_round)
+        await finalize_honest_round(cluster)
         evaluator = cluster.nodes["referee-0"]._evaluator
-        evaluator.resources.program = corrupt_operation(evaluator.resources.program, 1, 0)
+        install_wrong_release(cluster)
         evaluator.confirm_result = AsyncMock(wraps=evaluator.confirm_result)
         await challenge_falsely(cluster, 0)
         await asyncio.sleep(10 * ROUND_MS / 1000)
@@ -197,7 +212,7 @@ def verify_with_honest_slots(seed, is_honest, is_referee=False):
     run = build_cached_run(POLICY).run
     reader = Mock(fetch_round=fetch_round, session=Mock(random=Random(seed)))
     execute_slot = AsyncMock(return_value=Mock(compute_result=lambda _, slot: compute_result(slot)))
-    check = verify_against_references(run, reader, 12, execute_slot, is_referee=is_referee)
+    check = verify_against_references(run, Mock(), reader, 12, execute_slot, is_referee=is_referee)
     try:
         return asyncio.run(check)
     except ReferenceMismatchError:
@@ -239,7 +254,31 @@ def test_volunteer_draws_again_after_a_draw_of_fakes():
     assert all(verify_with_honest_slots(seed, lambda i: i.host_index == 3) for seed in range(50))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal discards every reference")
+def test_only_contributions_that_read_removed_data_are_no_references():
+    cluster = test_mistakes.create_audited_cluster(recipe=build_decoder_recipe())
+    chunk_bytes = cluster.run.manifest.recipe.dataset.chunk_bytes
+    program, execute_slot = Mock(recipe=cluster.run.manifest.recipe), AsyncMock(return_value=Mock())
+    program.get_data_ranges = lambda _, i: [range(i * chunk_bytes, (i + 1) * chunk_bytes)]
+
+    async def run_scenario():
+        await finalize_honest_round(cluster)
+        await wait_for_completion(cluster)
+        await remove_first_chunk(cluster)
+        reader = Reader(cluster.create_session("user"))
+        with pytest.raises(ReferenceMismatchError):
+            await verify_against_references(cluster.run, program, reader, 3, execute_slot)
+
+    cluster.loop.run(run_scenario())
+    assert {call.args[0].host_index for call in execute_slot.await_args_list} == {1, 2}
+
+
+async def restart_with_a_wrong_release(cluster):
+    cluster.kill_process("referee-0")
+    cluster.start_node("referee-0")
+    await asyncio.sleep(ROUND_MS / 1000)
+    install_wrong_release(cluster)
+
+
 @pytest.mark.usefixtures("plugin_referee")
 def test_referee_with_a_wrong_plugin_release_convicts_nobody_after_a_removal():
     cluster = test_mistakes.create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
@@ -249,15 +288,125 @@ def test_referee_with_a_wrong_plugin_release_convicts_nobody_after_a_removal():
         cluster.start_participant(0)
         cluster.start_participant(1, is_host=False, is_auditor=True)
         await wait_for_completion(cluster)
-        for number, action in enumerate(build_takedown(cluster, 1), 1):
-            await submit_order(cluster, number, action)
-        cluster.kill_process("referee-0")
-        cluster.start_node("referee-0")
-        await asyncio.sleep(ROUND_MS / 1000)
-        resources = cluster.nodes["referee-0"]._evaluator.resources
-        resources.program = corrupt_operation(resources.program, 1, 0)
+        await remove_first_chunk(cluster)
+        await restart_with_a_wrong_release(cluster)
         await challenge_falsely(cluster, 0)
         await asyncio.sleep(20 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
     assert 0 not in cluster.observer.state.convictions
+
+
+@pytest.fixture
+def no_final_references(monkeypatch):
+    """As when the latest final contributions read removed data, or have no standing pass."""
+    monkeypatch.setattr("roundledger.client.reference.MAX_SEARCHED_ROUNDS", 0)
+
+
+@pytest.mark.usefixtures("plugin_referee", "no_final_references")
+@pytest.mark.parametrize("is_referee_wrong", [False, True])
+def test_referee_without_a_reference_must_reproduce_a_party(is_referee_wrong):
+    cluster = test_mistakes.create_audited_cluster(host_count=1)
+
+    async def run_scenario():
+        await finalize_fakes(cluster)
+        cluster.start_node("referee-0")
+        await asyncio.sleep(ROUND_MS / 1000)
+        if is_referee_wrong:
+            install_wrong_release(cluster)
+        await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(3, 0)
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert sorted(cluster.observer.state.convictions) == ([] if is_referee_wrong else [0, 1])
+
+
+@pytest.mark.usefixtures("plugin_referee", "no_final_references")
+def test_passed_non_final_contributions_outweigh_a_reproduced_challenge():
+    test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody()
+
+
+@pytest.mark.usefixtures("no_final_references")
+def test_wrong_referee_without_a_reference_makes_no_mass_conviction():
+    cluster = test_mistakes.create_audited_cluster(host_count=8)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await restart_with_a_wrong_release(cluster)
+        for index in range(8):
+            cluster.start_participant(index)
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert len(cluster.observer.state.convictions) < MIN_MASS_CONVICTION_COUNT
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_check_that_permits_a_variation_permits_no_conviction():
+    cluster = create_audited_cluster(1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await restart_with_a_wrong_release(cluster)
+        referee = cluster.nodes["referee-0"]
+        await referee._judge.guard.permit_convictions(referee.state, 0)
+        cluster.start_participant(0)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert not cluster.observer.state.convictions
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_later_challenge_with_the_result_of_a_waiting_case_ends_the_wait():
+    cluster = create_audited_cluster(1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+        assert "program_mismatch" in list_problems(cluster)
+        await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(1, 0)
+        return await asyncio.wait_for(wait_for_offences(cluster, 1), 20 * ROUND_MS / 1000)
+
+    assert list(cluster.loop.run(run_scenario())) == [0]
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_hand_over_waits_for_a_referee_that_reproduces_no_party():
+    cluster = test_mistakes.create_audited_cluster(host_count=1)
+
+    async def run_scenario():
+        await finalize_fakes(cluster)
+        cluster.start_node("referee-0")
+        await asyncio.sleep(ROUND_MS / 1000)
+        install_wrong_release(cluster)
+        publish_referee_problems(cluster)
+        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+        await auditor.open_challenge(3, 0)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+        assert "program_mismatch" in list_problems(cluster)
+        assert await find_disputed_round(auditor.session, 2) == 1
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkeypatch):
+    monkeypatch.setattr("roundledger.client.reference.shuffle_by_executor", lambda items, _: items)
+    cluster = test_mistakes.create_audited_cluster(host_count=7)
+
+    async def run_scenario():
+        await start_colluding_auditors(cluster)
+        for index in range(7):
+            cluster.start_participant(index, behaviors=[CorruptOperation()] * (index < 6))
+        state = await wait_for_completion(cluster)
+        publish_referee_problems(cluster)
+        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+        await auditor.open_challenge(3, 0)
+        await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=10)
+        assert await find_disputed_round(auditor.session, 2) == 1
+        assert not state.convictions
+        await cluster.wait_for_state(lambda state: state.convictions, 10 * ROUND_MS)
+
+    cluster.loop.run(run_scenario())

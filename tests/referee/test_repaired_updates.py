@@ -30,8 +30,8 @@ def test_a_correct_update_under_a_false_trace_commitment_is_returned():
     assert Scenario(faulty_step=2).run(play_scenario)
 
 
-async def build_request(cluster, host_index=1):
-    task = await fetch_task(cluster, 1, host_index)
+async def build_request(cluster, host_index=1, round_number=1):
+    task = await fetch_task(cluster, round_number, host_index)
     return ReexecuteRequest(task.header, task.stripe_weights, 0)
 
 

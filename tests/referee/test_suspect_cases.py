@@ -1,22 +1,32 @@
 """The stored cases of fakes that a repair has found."""
 
-import pytest
+import asyncio
+from unittest.mock import patch
 
-from roundledger.harness.behaviors import CorruptOperation, PassFakes
-from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
+import pytest
+from msgspec.structs import replace
+
+from roundledger.owner.parent import find_disputed_round
+from roundledger.protocol.api.nodes import PROPOSE, REEXECUTE_STRIPE, ProposeRequest
+from roundledger.protocol.draws import Recheck, RequestRechecks
+from roundledger.protocol.manifest import Policy
 from roundledger.protocol.replies import InvalidRequestError
-from tests.client.scenarios import build_decoder_recipe, wait_for_completion
-from tests.referee.test_mistakes import create_audited_cluster
-from tests.referee.test_repaired_updates import build_request
-from tests.replica.test_due_rechecks import build_takedown, submit_order
+from roundledger.server.referee.node import Referee
+from roundledger.server.referee.suspect_cases import FILE_NAME
+from roundledger.storage.disk import StorageError
+from tests.client.scenarios import build_decoder_recipe
+from tests.referee.test_mistakes import create_audited_cluster, list_problems
+from tests.referee.test_repaired_updates import build_request, dispatch_request
+from tests.replica.test_due_rechecks import build_takedown, finalize_fakes, submit_order
+
+
+@pytest.fixture
+def cluster():
+    return create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
 
 
 async def kill_referee_with_a_stored_case(cluster):
-    cluster.start_nodes()
-    cluster.kill_process("referee-0")
-    cluster.start_participant(0, behaviors=[CorruptOperation()])
-    cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
-    await wait_for_completion(cluster)
+    await finalize_fakes(cluster)
     cluster.start_node("referee-0")
     cluster.nodes["referee-0"].engine.pace = lambda job: 1
     session, request = cluster.create_session("aggregator-0"), await build_request(cluster, 0)
@@ -25,18 +35,69 @@ async def kill_referee_with_a_stored_case(cluster):
     cluster.kill_process("referee-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replica knows the case")
-def test_removal_waits_for_a_case_that_only_the_referee_knows():
-    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+def test_removal_and_hand_over_wait_for_a_fake_that_a_repair_has_found(cluster):
     exclusion, removal = build_takedown(cluster, 1)
 
     async def run_scenario():
         await kill_referee_with_a_stored_case(cluster)
         await submit_order(cluster, 1, exclusion)
-        try:
+        with pytest.raises(InvalidRequestError, match="contribution to round 1"):
             await submit_order(cluster, 2, removal)
-        except InvalidRequestError:
-            return True
-        return False
+        with pytest.raises(InvalidRequestError, match="can void"):
+            await submit_order(cluster, 2, build_takedown(cluster, 2)[1])
+        assert await find_disputed_round(cluster.create_session("owner"), 3) == 1
+        cluster.disks["referee-0"].delete_file(FILE_NAME)
+        cluster.start_node("referee-0")
+        await cluster.wait_for_state(lambda state: len(state.advisories) == 3)
+        await submit_order(cluster, 2, removal)
 
-    assert cluster.loop.run(run_scenario())
+    cluster.loop.run(run_scenario())
+
+
+def test_stored_case_that_the_ledger_lacks_is_logged_after_a_restart(cluster):
+    async def run_scenario():
+        with patch.object(Referee, "_needs_recheck", return_value=False):
+            await kill_referee_with_a_stored_case(cluster)
+        cluster.start_node("referee-0")
+        cluster.nodes["referee-0"].engine.pace = lambda job: 10
+        state = await cluster.wait_for_state(lambda state: state.audits.rechecks)
+        assert not state.advisories
+
+    cluster.loop.run(run_scenario())
+
+
+def test_recheck_that_no_verdict_could_end_is_refused(cluster):
+    async def run_scenario():
+        await finalize_fakes(cluster)
+        task, session = await build_request(cluster, 0), cluster.create_session("referee-0")
+        other = cluster.keyed_run.sign_as(0, replace(task.header.body, update_digest=bytes(32)))
+        for recheck in Recheck(other, task.stripe_weights), Recheck(task.header, (bytes(32),)):
+            request = ProposeRequest(RequestRechecks((recheck,)))
+            assert (await session.call_replica(PROPOSE, request)).rejection
+
+    cluster.loop.run(run_scenario())
+
+
+def test_unreadable_file_delays_no_other_case_and_is_not_overwritten():
+    cluster = create_audited_cluster(Policy, host_count=1)
+
+    def open_other_file(name, **options):
+        if name == FILE_NAME:
+            raise StorageError("permission denied")
+        return type(disk).open_file(disk, name, **options)
+
+    async def run_scenario():
+        await kill_referee_with_a_stored_case(cluster)
+        with patch.object(disk, "open_file", open_other_file):
+            cluster.start_node("referee-0")
+            await asyncio.sleep(10)
+            request = await build_request(cluster, 0, round_number=2)
+            with pytest.raises(InvalidRequestError, match="false header"):
+                await asyncio.wait_for(dispatch_request(cluster, request), 10)
+            await cluster.wait_for_state(lambda state: state.advisories)
+            assert "cases_unreadable" in list_problems(cluster)
+        await cluster.wait_for_state(lambda state: len(state.advisories) == 2)
+        assert not list_problems(cluster)
+
+    disk = cluster.disks["referee-0"]
+    cluster.loop.run(run_scenario())

@@ -37,6 +37,22 @@ async def void_final_passes(cluster, session):
         await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
 
 
+async def finalize_fakes(cluster):
+    """Complete a run of one host whose fakes one auditor passes, while the referee is down."""
+    cluster.start_nodes()
+    cluster.kill_process("referee-0")
+    cluster.start_participant(0, behaviors=[CorruptOperation()])
+    cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+    await wait_for_completion(cluster)
+
+
+def publish_referee_problems(cluster):
+    """No replica of a simulated cluster probes the referee."""
+    problems = cluster.nodes["referee-0"]._problems
+    observations = cluster.nodes["replica-0"]._context.observations
+    observations.iterate_problems = lambda *_: iter(problems.list_problems())
+
+
 def build_takedown(cluster, round_number):
     keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
     chunks = RemovedChunks((ChunkRange(0, 1),), (hash_chunk(keyed_run.text[: spec.chunk_bytes]),))
@@ -88,11 +104,7 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
     exclusion, removal = build_takedown(cluster, 1)
 
     async def run_scenario():
-        cluster.start_nodes()
-        cluster.kill_process("referee-0")
-        cluster.start_participant(0, behaviors=[CorruptOperation()])
-        cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
-        await wait_for_completion(cluster)
+        await finalize_fakes(cluster)
         await submit_order(cluster, 1, exclusion)
         auditor = await ManualAuditor(cluster, 50).enroll()
         await auditor.open_challenge(3, 0)
@@ -106,9 +118,7 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
         cluster.start_node("referee-0")
         if has_mismatch:
             await asyncio.sleep(10)
-            problems = cluster.nodes["referee-0"]._problems.list_problems()
-            observations = cluster.nodes["replica-0"]._context.observations
-            observations.iterate_problems = lambda *_: iter(problems)  # Nothing probes here.
+            publish_referee_problems(cluster)
             await submit_order(cluster, 3, removal)
             assert await find_disputed_round(auditor.session, 2) is None
             return
@@ -119,16 +129,11 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
     cluster.loop.run(run_scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="final fakes cause the same problem")
 def test_hand_over_waits_for_the_verdict_of_a_referee_that_fails_its_self_test():
     cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
 
     async def run_scenario():
-        cluster.start_nodes()
-        cluster.kill_process("referee-0")
-        cluster.start_participant(0, behaviors=[CorruptOperation()])
-        cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
-        await wait_for_completion(cluster)
+        await finalize_fakes(cluster)
         auditor = await ManualAuditor(cluster, 50).enroll()
         await auditor.open_challenge(3, 0)
         disputed_rounds = [await find_disputed_round(auditor.session, 2)]

@@ -301,7 +301,7 @@ class Participant:
                 if status.is_run_complete and not is_required:
                     return  # It assigns no work, and this may be its successor's release.
                 self._is_release_known = await verify_against_references(
-                    context.run, reader, status.final_round, execute_slot
+                    context.run, context.resources.program, reader, status.final_round, execute_slot
                 )
                 return
             except EpochSupersededError:  # A rollback between two reads.

@@ -3,7 +3,7 @@
 Colluders can finalize fakes, so references are drawn at random and one match passes.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Iterable, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -15,7 +15,9 @@ from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run
+from roundledger.training.exclusions import reads_chunks
 from roundledger.training.execution import Execution
+from roundledger.training.program import Program
 
 # The references of one attempt of a referee, which repeats its check until it passes.
 MAX_REFERENCE_COUNT = 3
@@ -59,18 +61,21 @@ def shuffle_by_executor(headers: Iterable[Header], random: Random) -> list[Heade
 
 
 async def _iterate_references(
-    run: Run, reader: Reader, final_round: int, is_referee: bool
+    run: Run,
+    program: Program,
+    reader: Reader,
+    final_round: int,
+    is_referee: bool,
+    tried_slots: Container[Slot],
 ) -> AsyncIterator[Reference]:
     """Yield each executor's latest audited work: a wrong release may match in early rounds only.
 
     A referee's mistake convicts others, so it uses only the latest round that has any.
     """
-    first_round, random = 1, reader.session.random
+    random, takedowns = reader.session.random, None
     if final_round and run.manifest.format_version > 1:
         takedowns = await reader.fetch_takedowns()
-        if takedowns.removed.ranges:  # Earlier rounds may have read them.
-            first_round = takedowns.exclusions[-1].first_round
-    numbers = range(final_round, first_round - 1, -1)
+    numbers = range(final_round, 0, -1)
     recent, earlier = numbers[:MAX_SEARCHED_ROUNDS], numbers[MAX_SEARCHED_ROUNDS:]
     sample = [] if is_referee else random.sample(earlier, min(len(earlier), MAX_SAMPLED_ROUNDS))
     max_count = MAX_REFERENCE_COUNT if is_referee else MAX_VOLUNTEER_REFERENCE_COUNT
@@ -80,7 +85,14 @@ async def _iterate_references(
         host_indexes = set(reply.reexecuted_hosts)
         audited = (item.body for item in reply.headers if item.body.slot.host_index in host_indexes)
         untried = (header for header in audited if header.executor_index not in tried_indexes)
-        for header in shuffle_by_executor(untried, random)[: max_count - len(tried_indexes)]:
+        shuffled = shuffle_by_executor(untried, random)
+        for header in sorted(shuffled, key=lambda item: item.slot in tried_slots):
+            if len(tried_indexes) == max_count:
+                break
+            if takedowns and reads_chunks(
+                program, header.slot, takedowns.exclusions, takedowns.removed.ranges
+            ):
+                continue
             tried_indexes.add(header.executor_index)
             stripe_weights = await fetch_base_weights(reader, run.manifest, reply)
             yield Reference(header.slot, stripe_weights, get_claimed_result(header))
@@ -90,18 +102,19 @@ async def _iterate_references(
 
 async def verify_against_references(
     run: Run,
+    program: Program,
     reader: Reader,
     final_round: int,
     execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
     fallbacks: Sequence[Reference] = (),
     *,
     is_referee: bool = False,
-    needs_evidence: bool = False,
+    tried_slots: Container[Slot] = (),
 ) -> bool:
     """Return whether a reference matches, or raise `ReferenceMismatchError`.
 
     If no final contribution matches, one of `fallbacks` may instead. If none exists, nothing is
-    raised, and `fallbacks` are tried only with `needs_evidence`.
+    raised. `tried_slots` are drawn last.
     """
 
     async def is_reproduced(reference: Reference) -> bool:
@@ -109,13 +122,13 @@ async def verify_against_references(
         return execution.compute_result(run.run_id, reference.slot) == reference.result
 
     mismatches = []
-    async for reference in _iterate_references(run, reader, final_round, is_referee):
+    async for reference in _iterate_references(
+        run, program, reader, final_round, is_referee, tried_slots
+    ):
         if await is_reproduced(reference):
             return True
         slot = reference.slot
         mismatches.append(f"host {slot.host_index} in final round {slot.round_number}")
-    if not (mismatches or needs_evidence):
-        return False
     for reference in fallbacks:
         if await is_reproduced(reference):
             return True

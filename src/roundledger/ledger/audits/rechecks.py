@@ -1,6 +1,7 @@
 """The referee's re-execution of final contributions whose passes no longer stand."""
 
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import RequestRechecks
 
@@ -10,6 +11,20 @@ MAX_PENDING_RECHECKS = 64
 
 def has_recheck(state: LedgerState, header: Header) -> bool:
     return any(item.header.body == header for item in state.audits.rechecks)
+
+
+def can_request_recheck(state: LedgerState, header: Header) -> bool:
+    """Return whether a request would add an unsettled slot. This is no rule of the transition."""
+    audits, slot = state.audits, header.slot
+    return (
+        audits.draws_at_acceptance
+        and slot.round_number <= state.final_round
+        and len(audits.rechecks) < MAX_PENDING_RECHECKS
+        and slot.host_index not in audits.rechecked_hosts.get(slot.round_number, ())
+        and all(item.slot != slot for item in state.advisories)
+        and all(item.slot != slot for item in state.variations)
+        and not (has_recheck(state, header) or has_removed_data(state, slot))
+    )
 
 
 def request_rechecks(state: LedgerState, command: RequestRechecks) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 
 from roundledger.client.reader import Reader
 from roundledger.client.reference import (
@@ -14,10 +15,15 @@ from roundledger.client.reference import (
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.lifecycle import PHASE_RULES
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.audits import get_claimed_result
+from roundledger.protocol.audits import SlotResult, get_claimed_result
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import Offence
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.node import NodeContext
+from roundledger.server.referee.cases import Case
 from roundledger.server.referee.evaluator import Evaluator
+from roundledger.training.execution import Execution
 from roundledger.training.registry import is_built_in
 
 MASS_CONVICTION_SHARE = 1 / 4
@@ -25,6 +31,10 @@ MIN_MASS_CONVICTION_COUNT = 5
 NO_MATCH_MESSAGE = (
     "convictions wait, because this machine has reproduced no volunteer's result yet; check the "
     "releases of the program's dependencies. If they are right, start an auditor"
+)
+NON_FINAL_MISMATCH_MESSAGE = (
+    "convictions wait, because this machine does not reproduce contributions that auditors have "
+    "passed; check the releases of the program's dependencies"
 )
 
 
@@ -40,6 +50,11 @@ def _get_threshold(state: LedgerState) -> float:
     return max(MIN_MASS_CONVICTION_COUNT, MASS_CONVICTION_SHARE * len(state.participants))
 
 
+def _matches_challenge(state: LedgerState, case: Case, result: SlotResult) -> bool:
+    disputes = state.list_disputes(case.header.body)
+    return any(item.challenge.body.result == result for item in disputes)
+
+
 class ConvictionGuard:
     def __init__(self, context: NodeContext, evaluator: Evaluator) -> None:
         manifest = context.run.manifest
@@ -50,22 +65,37 @@ class ConvictionGuard:
         self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
         self._random = context.random
         self._reproduced: Reference | None = None
-        # Whether a case has had a single result, and whether any signed result was reproduced.
-        self.has_result = self._has_match = False
+        # Whether any case has had a single result, and the results of those that are still open.
+        self._has_result = False
+        self._results: dict[Case, SlotResult] = {}
+        # The ledger's `final_round` when this machine last reproduced a signed result.
+        self._final_round_at_match: int | None = None
+        # The references of the checks that have failed in succession.
+        self._tried_slots: set[Slot] = set()
+        self._has_tried_all_references = False
         self._check_lock = asyncio.Lock()
         self._checked_ms = -math.inf
         self._check_failure: str | None = None
 
-    def record_match(self, reference: Reference) -> None:
+    def record_result(self, state: LedgerState, case: Case, result: SlotResult) -> None:
         """Count a reproduced header or challenge as a passed check, but not for a plug-in.
 
         One challenger with this machine's wrong dependency could otherwise convict every host.
-        It counts there only before the first final round, when no other reference may exist.
+        It counts there only if no other reference exists.
         """
-        self._has_match = True
-        if self._is_built_in:
-            self._reproduced = reference
-            self._record_check(None)
+        self._has_result, self._results[case] = True, result
+        is_correct = result == get_claimed_result(case.header.body)
+        if is_correct or _matches_challenge(state, case, result):
+            self._final_round_at_match = state.final_round
+            if self._is_built_in:
+                self._reproduced = Reference(case.slot, case.stripe_weights, result)
+                self._record_check(None)
+
+    def update_results(self, state: LedgerState, open_cases: Iterable[Case]) -> None:
+        """A waiting case is not executed again, but a later challenge can match its result."""
+        results, self._results = self._results, {}
+        for case in filter(results.__contains__, open_cases):
+            self.record_result(state, case, results[case])
 
     async def permit_convictions(self, state: LedgerState, new_count: int) -> None:
         """Raise `ReferenceMismatchError` while this machine is in doubt and fails the check."""
@@ -87,31 +117,68 @@ class ConvictionGuard:
     def update_problems(self, state: LedgerState) -> None:
         if not (self._check_failure or _count_recent_convictions(state)):
             self._problems.clear_problem("mass_conviction")
+        # Replicas stop waiting for verdicts on this code. See journal/due-rechecks.md.
+        if self._has_tried_all_references and any(
+            _matches_challenge(state, *item) for item in self._results.items()
+        ):
+            self._problems.report_problem(
+                "disputed_references",
+                "this machine reproduces a challenge but no reference; either every reference is "
+                "a fake, or the challenger has the same wrong installation",
+            )
+        else:
+            self._problems.clear_problem("disputed_references")
 
     async def _check_references(self, state: LedgerState) -> None:
-        run, evaluator, reproduced = self._run, self._evaluator, self._reproduced
-        reader, fallbacks = Reader(evaluator.downloader.session), self._draw_fallbacks(state)
-        failure = self._check_failure  # The lack of a reference does not end a mismatch.
-        is_before_finality = not (self._is_built_in or state.final_round)
+        reproduced, executed_slots = self._reproduced, set[Slot]()
         try:
-            if await verify_against_references(
-                run,
-                reader,
-                state.final_round,
-                evaluator.execute_slot,
-                fallbacks,
-                is_referee=True,
-                needs_evidence=failure is not None or is_before_finality,
-            ):
-                # A wrong release may match in the first rounds only.
-                self._is_release_known, failure = not is_before_finality, None
-                self._has_match = True
-            elif is_before_finality and self.has_result:
-                failure = None if self._has_match else NO_MATCH_MESSAGE
+            failure = await self._find_failure(state, executed_slots)
         except ReferenceMismatchError as error:
             failure = f"convictions wait, because {error}"
-        if self._reproduced is reproduced:  # Otherwise a match has passed the check meanwhile.
-            self._record_check(failure)
+        except NotFoundError as error:  # The caller would take it for the loss of its own inputs.
+            raise UnavailableError(f"a reference is unavailable: {error}") from error
+        if self._reproduced is not reproduced:  # A match has passed the check meanwhile.
+            return
+        new_slots = executed_slots - self._tried_slots
+        self._has_tried_all_references = all(i.round_number > state.final_round for i in new_slots)
+        self._tried_slots |= new_slots
+        self._record_check(failure)
+        if not (failure or self._has_match(state)):  # No conviction may rely on this check.
+            self._checked_ms = -math.inf
+        self.update_problems(state)
+
+    async def _find_failure(self, state: LedgerState, executed_slots: set[Slot]) -> str | None:
+        """Add each reference that it executes to `executed_slots`."""
+        evaluator, final_round = self._evaluator, state.final_round
+
+        async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
+            executed_slots.add(slot)
+            return await evaluator.execute_slot(slot, stripe_weights)
+
+        if await verify_against_references(
+            self._run,
+            evaluator.resources.program,
+            Reader(evaluator.downloader.session),
+            final_round,
+            execute_slot,
+            fallbacks := self._draw_fallbacks(state),
+            is_referee=True,
+            tried_slots=self._tried_slots,
+        ):
+            # A wrong release may match in the first rounds only.
+            self._is_release_known = self._is_built_in or final_round > 0
+            self._final_round_at_match = state.final_round
+            return None
+        if final_round and fallbacks and not self._is_built_in:
+            return NON_FINAL_MISMATCH_MESSAGE
+        # The lack of a reference does not end a mismatch.
+        if self._has_result and self._check_failure in (None, NO_MATCH_MESSAGE):
+            return None if self._has_match(state) else NO_MATCH_MESSAGE
+        return self._check_failure
+
+    def _has_match(self, state: LedgerState) -> bool:
+        """A plug-in's match expires, because a wrong release may match in early rounds only."""
+        return self._reproduced is not None or self._final_round_at_match == state.final_round
 
     def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
         """A dispute holds finality, so no honest contribution may ever become final."""
@@ -137,4 +204,5 @@ class ConvictionGuard:
         if failure:
             self._problems.report_problem("program_mismatch", failure)
         else:
+            self._tried_slots, self._has_tried_all_references = set(), False
             self._problems.clear_problem("program_mismatch")

@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from roundledger.client.reader import Reader
-from roundledger.client.reference import Reference, fetch_base_weights
+from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
@@ -123,10 +123,8 @@ class Judge:
             await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
         if any(confirmation != result for confirmation in confirmations):
             raise VerificationError("a confirmed result changed in this machine's memory")
-        self.guard.has_result = True
-        if correct_parties := self._list_correct_parties(header, result):
-            reference = Reference(case.slot, case.stripe_weights, result)
-            self.guard.record_match(reference)
+        self.guard.record_result(self._follower.state, case, result)
+        correct_parties = self._list_correct_parties(header, result)
         # No proof exists against a party with the true result, unless the program has a defect.
         proofs = tuple(
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties

@@ -9,6 +9,7 @@ from functools import partial
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.reference import ReferenceMismatchError
+from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
@@ -16,6 +17,7 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, Ree
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import Commit
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import MerkleTree
@@ -71,7 +73,7 @@ class Referee:
         self._repairs: SingleFlight[Header, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
         self._job_event = asyncio.Event()
-        self._suspect_cases = SuspectCases(context.disk, self._job_event.set)
+        self._suspect_cases = SuspectCases(context.disk, context.problems, self._job_event.set)
         self._judge = judge = Judge(context, settings, follower, self._evaluator, confirmer)
         self._losses = LossRecorder(
             context, follower, self._evaluator, self._compute_standby_delay_ms
@@ -95,7 +97,7 @@ class Referee:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
-            await self._suspect_cases.load_cases()
+            group.create_task(self._suspect_cases.load_cases())
             await self._pass_self_test()
             group.create_task(self._confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():
@@ -152,6 +154,7 @@ class Referee:
             cases = [*self._suspect_cases, *list_cases(self.state, suspected)]
             self._evaluator.order_cases(cases)
             self._confirmer.round_ms = self.state.policy.round_ms
+            self._judge.guard.update_results(self.state, cases)
             self._judge.guard.update_problems(self._follower.state)
             jobs = self._list_jobs([case for case in cases if case not in suspected])
             for key in [key for key in tasks if key not in jobs]:
@@ -170,6 +173,8 @@ class Referee:
             jobs[dispute.open_index] = partial(self._judge.play_game, dispute.challenge.body)
         for case in cases:
             jobs[case] = partial(self._repeat_job, partial(self._settle_case, case))
+        for case in filter(self._needs_recheck, self._suspect_cases):
+            jobs[Recheck(*case)] = partial(self._repeat_job, partial(self._request_recheck, case))
         for proof in self.state.suspicions:
             settle = partial(self._judge.settle_suspicion, proof)
             jobs[proof] = partial(
@@ -193,6 +198,13 @@ class Referee:
                     logger.warning("a job failed and will be retried: %s", error)
                 last_message = str(error)
             await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+
+    def _needs_recheck(self, case: Case) -> bool:
+        return can_request_recheck(self.state, case.header.body)
+
+    async def _request_recheck(self, case: Case) -> None:
+        """Log a suspected final fake, so that a removal and a hand-over wait for its verdict."""
+        await self._follower.propose(RequestRechecks((Recheck(*case),)))
 
     async def _settle_case(self, case: Case) -> None:
         try:
@@ -237,7 +249,12 @@ class Referee:
             execution = await self._repairs.compute(header, partial(self._execute_repair, request))
             result = execution.compute_result(self._run.run_id, header.slot)
             if result != get_claimed_result(header) and not request.is_settled:
-                await self._suspect_cases.add_case(Case(request.header, request.stripe_weights))
+                await self._suspect_cases.add_case(
+                    case := Case(request.header, request.stripe_weights)
+                )
+                if self._needs_recheck(case):
+                    with suppress(InvalidRequestError):  # A replica has yet to be upgraded.
+                        await self._request_recheck(case)
             # The update can be correct under a false trace commitment, and its round needs it.
             if _build_update_tree(execution).root != header.update_digest:
                 raise InvalidRequestError(f"executor {header.executor_index} signed a false header")

@@ -1,4 +1,4 @@
-"""The headers that a repair did not reproduce. Until their verdicts, no other node knows them."""
+"""The headers that a repair did not reproduce, until their verdicts."""
 
 import asyncio
 import logging
@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterator
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.server.probed_disk import retry_snapshot_read
+from roundledger.server.problems import ProblemRegistry
 from roundledger.server.referee.cases import Case
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.snapshot import write_snapshot
 
 FILE_NAME = "suspect-cases-1"
+UNREADABLE_AFTER_MS = 5_000
 
 logger = logging.getLogger(__name__)
 
@@ -19,19 +21,35 @@ logger = logging.getLogger(__name__)
 class SuspectCases:
     """A failing disk leaves them in memory, because a repair must not wait for it."""
 
-    def __init__(self, disk: Disk, notify_change: Callable[[], None]) -> None:
+    def __init__(
+        self, disk: Disk, problems: ProblemRegistry, notify_change: Callable[[], None]
+    ) -> None:
         self._disk = disk
+        self._problems = problems
+        self._is_loaded = False
         self._notify_change = notify_change
         self._cases: dict[Case, None] = {}
         self._write_lock = asyncio.Lock()
 
     async def load_cases(self) -> None:
+        """Wait while the file is unreadable. No write replaces it meanwhile."""
+        timer = asyncio.get_running_loop().call_later(
+            UNREADABLE_AFTER_MS / 1000,
+            self._problems.report_problem,
+            "cases_unreadable",
+            f"cannot read {FILE_NAME} in the data directory; see the node's log",
+        )
         try:
-            async with self._write_lock:
-                if payload := await retry_snapshot_read(self._disk, FILE_NAME):
-                    self._cases |= dict.fromkeys(decode(payload, list[Case]))
+            if payload := await retry_snapshot_read(self._disk, FILE_NAME):
+                self._cases |= dict.fromkeys(decode(payload, list[Case]))
         except DecodingError as error:
             logger.warning("cannot read %s: %s", FILE_NAME, error)
+        finally:
+            timer.cancel()
+        self._problems.clear_problem("cases_unreadable")
+        self._is_loaded = True
+        if self._cases:
+            await asyncio.shield(self._write_file())
 
     def __iter__(self) -> Iterator[Case]:
         return iter(self._cases)
@@ -48,6 +66,8 @@ class SuspectCases:
     async def _write_file(self) -> None:
         """Callers shield this, so that no cancellation releases the lock during a write."""
         self._notify_change()
+        if not self._is_loaded:
+            return
         async with self._write_lock:
             try:
                 await asyncio.to_thread(write_snapshot, self._disk, FILE_NAME, encode(list(self)))

@@ -11,6 +11,7 @@ from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
@@ -119,7 +120,7 @@ class Replica:
             snapshot, context.disk, cluster, history, checker, settings
         )
         final_rounds = FinalRounds(run.run_id, self.log, history)
-        voided = self.voided_passes = VoidedPasses(applier, history, self._has_program_mismatch)
+        voided = self.voided_passes = VoidedPasses(applier, history, self._has_disputed_references)
         self._liveness = LivenessReporter(cluster)
         self._leader = Leader(
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
@@ -231,13 +232,13 @@ class Replica:
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
 
-    def _has_program_mismatch(self) -> bool:
+    def _has_disputed_references(self) -> bool:
         context, now_ms = self._context, get_monotonic_ms()
         problem_lists = (
             context.observations.iterate_problems(name, context.run.manifest, now_ms)
             for name in NodeRole.REFEREE.select_names(context.node_urls)
         )
-        return all(any(item.code == "program_mismatch" for item in i) for i in problem_lists)
+        return all(any(item.code == "disputed_references" for item in i) for i in problem_lists)
 
     async def _record_origin(self) -> None:
         if not (self._known_origin and self._is_origin_tracked):
@@ -263,7 +264,8 @@ class Replica:
 
     async def _propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         # A follower proposes only to a ledger that contains its anchor.
-        if self.log.is_leader and type(request.command) not in PROPOSER_ROLES:
+        is_from_follower = type(request.command) in PROPOSER_ROLES.keys() - {RequestRechecks}
+        if self.log.is_leader and not is_from_follower:
             await self._cluster.wait_until_serving()
             await self._cluster.forks.wait_until_verified()
         return await self._leader.propose(request)

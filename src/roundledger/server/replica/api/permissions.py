@@ -1,6 +1,6 @@
 """Which node may add what to the ledger. Every other command comes from a replica."""
 
-from roundledger.protocol import entries
+from roundledger.protocol import draws, entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
@@ -11,6 +11,7 @@ PROPOSER_ROLES: dict[type[entries.Command], tuple[NodeRole, ...]] = {
     entries.SuspectEquivocation: (NodeRole.AGGREGATOR,),
     entries.RecordVerdict: (NodeRole.REFEREE,),
     entries.RecordVariation: (NodeRole.REFEREE,),
+    draws.RequestRechecks: (NodeRole.REFEREE,),
     entries.RecordLateLoss: (NodeRole.REFEREE,),
     entries.RecordLoss: (NodeRole.REFEREE,),
 }

@@ -11,6 +11,7 @@ from contextlib import suppress
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import disputes, participants
 from roundledger.ledger.audits.passes import find_answered_audit
+from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.order_effects import needs_entry
@@ -23,6 +24,7 @@ from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
 from roundledger.protocol.contributions import Header, SignedHeader, compute_trace_commitment
+from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
@@ -192,6 +194,11 @@ class WriteService:
     async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
         """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
         check_proposer(request.command)
+        if isinstance(request.command, RequestRechecks):
+            try:
+                await self._check_rechecks(request.command)
+            except RejectedCommandError as error:
+                return ProposeReply(self._state.position, str(error))
         reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
         if reply.rejection and isinstance(request.command, entries.RecordVerdict):
             verdict = request.command.verdict
@@ -202,6 +209,16 @@ class WriteService:
                 disputes.check_verdict(self._state, command)
                 return await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
         return reply
+
+    async def _check_rechecks(self, command: RequestRechecks) -> None:
+        """No verdict could end the recheck of a header that its final round does not hold."""
+        await self._applier.synchronize()
+        for recheck in command.rechecks:
+            final_slot = await self.load_final_slot(recheck.header.body)
+            if final_slot is None or final_slot.stripe_weights != recheck.stripe_weights:
+                raise RejectedCommandError("no final slot has the recheck's stripe_weights")
+            if not can_request_recheck(self._state, recheck.header.body):
+                raise RejectedCommandError("the ledger takes no recheck of this header now")
 
     async def _verify_signatures(self, command: Command) -> None:
         await self._pacer.wait_for_turn()

@@ -20,6 +20,8 @@ from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 INTERVAL_MS = 1_000
+# The rest of the ledger's capacity is for the fakes that a referee finds in repairs.
+BATCH_SHARE = 3 / 4
 
 logger = logging.getLogger(__name__)
 
@@ -61,7 +63,7 @@ class RecheckRequester:
         rechecks: list[Recheck] = []
         failed_round = 0
         for round_number, host_index in self._voided_passes.list_due_rechecks():
-            if len(rechecks) == MAX_PENDING_RECHECKS:
+            if len(rechecks) >= BATCH_SHARE * MAX_PENDING_RECHECKS:
                 break
             if round_number != failed_round:
                 try:

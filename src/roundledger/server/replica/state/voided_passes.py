@@ -7,6 +7,7 @@ from typing import NoReturn
 from roundledger.ledger.audits.hooks import list_liable_auditors
 from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -26,10 +27,10 @@ class VoidedPasses:
         self,
         applier: Applier,
         history: HistoryStore,
-        has_program_mismatch: Callable[[], bool] = lambda: False,
+        has_disputed_references: Callable[[], bool] = lambda: False,
     ) -> None:
-        # Whether every referee doubts its program, which final fakes can cause for good.
-        self.has_program_mismatch = has_program_mismatch
+        # Whether all references of every referee may be fakes, so that no verdict ever comes.
+        self.has_disputed_references = has_disputed_references
         self._applier = applier
         self._state = applier.state
         self._history = history
@@ -108,7 +109,7 @@ class VoidedPasses:
     def may_void_more(self) -> bool:
         """Return whether a pending verdict can disprove a pass, which voids its signer's others."""
         state = self._state
-        if not state.audits.draws_at_acceptance or self.has_program_mismatch():
+        if not state.audits.draws_at_acceptance or self.has_disputed_references():
             return False
         struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
         if any(item.auditor_indexes for item in state.disputes) or any(
@@ -116,6 +117,11 @@ class VoidedPasses:
         ):
             return True
         due_slots = set(self.list_due_rechecks())
+        for slot in (item.header.body.slot for item in state.audits.rechecks):
+            # A referee requests such a recheck of a header that a repair did not reproduce.
+            is_suspect = (slot.round_number, slot.host_index) not in due_slots
+            if is_suspect and not has_removed_data(state, slot):
+                return True
         convictions = (
             find_conviction(state, index, round_number)
             for round_number, contributions in self.group_by_round().items()
