@@ -32,3 +32,16 @@ Then nothing that the command can read depends on the lost invites, so only a ju
 
 **Cost.** Moving a decoder run's directory also causes a jump. A snapshot of the file system restores inodes and change times, so only the ledger
 can show its rollback; the manual gives a `touch` for it.
+
+**A count on the replicas.** The two open cases lose only the owner's computer, and the cluster usually survives that. `invite` now exchanges a signed count with every replica that answers,
+before and after it signs, and the highest one wins. A replica keeps it in a file, so the ledger and its rules are unchanged, and no quorum is needed.
+The test is `test_invite_continues_from_the_count_that_the_replicas_keep`. On real processes, two copies of a Llama run's directory continued exactly, after a kill of all nodes and with one replica suspended. It costs two requests per replica, and 3 s per command while one of them is silent. Offline, the command works as before.
+
+| Rejected | Why |
+|---|---|
+| An order that logs the count | Each invite would supersede the owner's unsubmitted order files |
+| A second index for the loser of a collision | `revoke` of the index in the owner's CSV file would still bar the wrong volunteer |
+| Llama indexes from the top of `slot_count` downwards | They meet the lost ones as soon as the shuffle is full, and two restores of one backup repeat them |
+
+**No fix exists** if the last `invite` reached no replica, or if those replicas are restored or unreachable too. The command then reads the same bytes whether or not invites were lost.
+A harmless copy of a Llama run must get exactly the remaining indexes of its shuffle, and in the other history one of those is taken. A snapshot looks like no copy at all.

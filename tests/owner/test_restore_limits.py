@@ -6,12 +6,19 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from roundledger.cli.orders import query_cluster
 from roundledger.owner.creation import create_run
 from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
 from roundledger.owner.settings import RunSettings, TrainingSettings
 from roundledger.owner.signing import MIN_SKIPPED_INVITES, Owner
+from roundledger.protocol.api.ownership import (
+    EXCHANGE_INVITE_COUNT,
+    IssuedInvites,
+    IssuedInvitesMessage,
+)
 from roundledger.protocol.manifest import sign_manifest
 from roundledger.protocol.orders import Pause
+from roundledger.protocol.replies import InvalidRequestError
 from tests.integration.test_released_run import ARCHIVE_PATH
 from tests.support.commands import (
     create_small_run,
@@ -20,6 +27,7 @@ from tests.support.commands import (
     run_json,
     start_cluster,
 )
+from tests.support.runs import derive_key
 
 
 def expect_failure(reason):
@@ -101,6 +109,32 @@ def test_invite_on_the_same_computer_continues_exactly_after_a_restore(tmp_path,
     assert run_json("invite", tmp_path / "run", "--count", 2)["participant_indexes"] == [0, 1]
     with start_cluster(backup):
         assert run_json("invite", backup)["participant_indexes"] == [2]
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_invite_continues_from_the_count_that_the_replicas_keep(tmp_path, monkeypatch, is_snapshot):
+    monkeypatch.setattr("roundledger.owner.signing._draw_skipped_count", lambda program: 0)
+    monkeypatch.setattr("roundledger.owner.requests.STATUS_TIMEOUT_MS", 60_000)
+    if is_snapshot:
+        monkeypatch.setattr("roundledger.owner.signing._identify_file", lambda path: "unchanged")
+    path = create_small_run(tmp_path / "run", replica_count=3).directory.path
+    backup = {item: item.read_bytes() for item in (*path.glob("*.bin"), *path.glob("owner/*.bin"))}
+    for index, expected in enumerate(([0, 1], [2, 3])):
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f"state-{index}"))
+        with start_cluster(path):
+            assert run_json("invite", path, "--count", 2)["participant_indexes"] == expected
+        for item, data in backup.items():
+            item.write_bytes(data)
+        (path / "nodes/replica-0/data/invite-count-1").write_bytes(b"damaged")
+
+
+def test_replicas_keep_only_the_invite_count_of_the_owner(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    request = IssuedInvitesMessage(derive_key("other").sign(owner.run.run_id, IssuedInvites(7)))
+    with start_cluster(tmp_path), pytest.raises(InvalidRequestError):
+        query_cluster(
+            owner.directory, lambda session: session.call_replica(EXCHANGE_INVITE_COUNT, request)
+        )
 
 
 def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):

@@ -251,12 +251,16 @@ def create_invites(
     as_json: JsonOption = False,
 ) -> None:
     """Print one invite per line. Each is a secret, and enrolls one key."""
+    import asyncio
+
     from roundledger.client.invitation import format_invitation
+    from roundledger.owner.requests import exchange_invite_count
     from roundledger.owner.signing import Owner
     from roundledger.storage.local_files import write_file
 
     check_new_file(output)
     owner = Owner(directory)
+    reached = asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
     refresh_restored_counters(
         owner, "In a Llama or plug-in run, an invite can repeat the index of one since the backup."
     )
@@ -269,6 +273,7 @@ def create_invites(
         operator=operator,
     )
     owner.save_invite_count()
+    asyncio.run(exchange_invite_count(owner, reached))
     tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
     indexes = (
         f"participants {min(tokens)}-{max(tokens)}" if count > 1 else f"participant {min(tokens)}"

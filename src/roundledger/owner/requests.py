@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from random import Random
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
@@ -12,11 +12,17 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.orders import issue_actions, submit_signed_orders
 from roundledger.owner.signing import Owner
 from roundledger.protocol.api.common import Empty, Read
-from roundledger.protocol.api.ownership import GET_USED_NUMBERS
+from roundledger.protocol.api.ownership import (
+    EXCHANGE_INVITE_COUNT,
+    GET_USED_NUMBERS,
+    IssuedInvites,
+    IssuedInvitesMessage,
+)
 from roundledger.protocol.api.reads import GET_STATUS, Status
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.orders import Action, Order
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.signatures import Signed, verify_signature
 
 STATUS_TIMEOUT_MS = 3000
 
@@ -64,6 +70,26 @@ async def refresh_counters(owner: Owner) -> None:
             node_name, GET_USED_NUMBERS, Empty(), timeout_ms=STATUS_TIMEOUT_MS
         )
     owner.skip_used_numbers(used.invite_count, used.order_count)
+
+
+async def exchange_invite_count(owner: Owner, replica_names: Sequence[str]) -> list[str]:
+    """Raise the counts of `owner` and of each replica to the other's. Return who answered."""
+    run, own_count, counts = owner.run, owner.count_invites(), dict[str, int]()
+    request = IssuedInvitesMessage(owner.key.sign(run.run_id, IssuedInvites(own_count)))
+
+    async def ask_replica(name: str) -> None:
+        with suppress(RoundledgerError):  # `invite` also works offline.
+            async with _create_transport(owner.directory) as transport:
+                reply = await transport.call(
+                    name, EXCHANGE_INVITE_COUNT, request, timeout_ms=STATUS_TIMEOUT_MS
+                )
+            issued = verify_signature(run.run_id, reply.issued, owner.key.public_key)
+            counts[name] = issued.invite_count
+
+    await asyncio.gather(*map(ask_replica, replica_names))
+    if (highest_count := max(counts.values(), default=0)) > own_count:
+        owner.raise_invite_count(highest_count)
+    return list(counts)
 
 
 async def fetch_best_status(directory: RunDirectory) -> Status:

@@ -220,6 +220,10 @@ class Owner:
         """Catch up with the ledger, after the counters were restored from a backup."""
         self._advance_counters(used=_Counters(invite_count, order_count))
 
+    def raise_invite_count(self, invite_count: int) -> None:
+        """Continue after the invites that another copy of this directory has issued."""
+        self._advance_counters(min_index=invite_count)
+
     def lock_files(self) -> AbstractContextManager[object]:
         """Exclude other commands that change the run directory. Signing takes this lock too."""
         return lock_directory(self.directory.owner_path, is_blocking=True)
@@ -309,15 +313,21 @@ class Owner:
         return False
 
     def _advance_counters(
-        self, *, invite_count: int = 0, signs_order: bool = False, used: _Counters | None = None
+        self,
+        *,
+        invite_count: int = 0,
+        min_index: int = 0,
+        signs_order: bool = False,
+        used: _Counters | None = None,
     ) -> _Counters:
         """Return the new counters once they are durable. `used` has the numbers of the ledger."""
         directory = self.directory
         with self.lock_files():
             stored, may_be_restored = self._read_counters(), self.may_be_restored()
-            next_index = max(stored.invite_count, used.invite_count if used else 0)
+            known_index = max(stored.invite_count, min_index)
+            next_index = max(known_index, used.invite_count if used else 0)
             is_copied = may_be_restored and not self._is_invite_count_original()
-            if is_copied or next_index > stored.invite_count:
+            if is_copied or next_index > known_index:
                 next_index += _draw_skipped_count(self.run.manifest.recipe.program)
             last_number = max(stored.order_count, used.order_count if used else 0)
             if signs_order:

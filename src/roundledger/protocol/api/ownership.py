@@ -57,6 +57,24 @@ class ClaimReply(Reply, frozen=True):
     invite: Signed[Invite]
 
 
+class IssuedInvites(Statement, frozen=True):
+    DOMAIN = "issued-invites"
+
+    # One more than the highest participant index that the owner has invited.
+    invite_count: Unsigned
+
+
+class IssuedInvitesMessage(Message, frozen=True):
+    issued: Signed[IssuedInvites]
+
+
+EXCHANGE_INVITE_COUNT = Endpoint(
+    "exchange_invite_count",
+    IssuedInvitesMessage,
+    IssuedInvitesMessage,
+    "Store the owner's invite count on this replica, and obtain the highest one that it has.",
+    Route(NodeRole.REPLICA, "POST", "/v1/invite-count"),
+)
 CLAIM_INVITE = Endpoint(
     "claim_invite",
     ClaimRequest,
