@@ -670,3 +670,17 @@ def test_an_unapplied_exclusion_file_refuses_no_continuation(old, new, tmp_path)
     run_json("data", "exclude", old, "--bytes", "9000-9099", "--output", tmp_path / "order")
     options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--parent-directory", old)
     run_json("init", new, *options, "--text", tmp_path / "text")
+
+
+def test_an_ancestor_is_asked_although_another_run_has_one_of_its_urls(old, new, monkeypatch):
+    options = fetch_parent(old, old.parent / "checkpoint")
+    run_json("hand-over", old, new)
+    run_json("withdraw", old, "1-", "--reason", "poisoned")
+    monkeypatch.setattr(Session, "_order_nodes", lambda session, names, rotation: list(names))
+    with start_cluster(new):
+        urls = tuple(Owner(path).directory.read_urls().urls["replica-0"] for path in (new, old))
+        manifest = replace(Owner(new).run.manifest, parent_urls=urls)
+        ancestry = asyncio.run(fetch_ancestry(manifest, AncestorSources()))
+        options += "--parent-url", urls[0], "--parent-url", urls[1]
+        error = run_failing("init", old.parent / "next", *options)
+    assert (ancestry.has_advisory, "poisoned" in error) == (True, True)

@@ -165,7 +165,9 @@ async def _ask_parent(
     known: VerifiedCertificate, stored: Ancestry, urls: Sequence[str]
 ) -> tuple[VerifiedCertificate, Ancestry]:
     manifest = known.run.manifest
-    async with connect_run(urls, manifest.owner_key, system_roots=True) as connection:
+    async with connect_run(
+        urls, manifest.owner_key, run_id=known.run.run_id, system_roots=True
+    ) as connection:
         session = connection.session
         await check_undisputed(session, known.finalization.round_number)
         current = await refresh_certificate(session, known)

@@ -136,7 +136,7 @@ async def _fetch_parent(
         notice = None
         with suppress(RoundledgerError):
             async with connect_run(
-                urls, owner_key, system_roots=True, revoked=sources.revoked
+                urls, owner_key, run_id=link.run_id, system_roots=True, revoked=sources.revoked
             ) as connection:
                 session, run = connection.session, connection.run
                 if run.run_id == link.run_id:
