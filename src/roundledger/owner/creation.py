@@ -5,7 +5,8 @@ import codecs
 import os
 import shutil
 from collections.abc import Callable, Sequence
-from functools import partial
+from contextlib import ExitStack
+from functools import partial, reduce
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
-from roundledger.owner.dataset_search import normalize_text
+from roundledger.owner.dataset_search import normalize_text, replace_crlf
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.fingerprints import Fingerprint, save_fingerprints
 from roundledger.owner.handover import Predecessor, Successor
@@ -37,6 +38,7 @@ from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_ke
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.disk import lock_directory
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
@@ -54,8 +56,11 @@ from roundledger.training.registry import find_program_class, load_program
 MAX_TEXT_BYTES = 1024**3
 
 
-def read_text(path: Path) -> bytes:
-    """Return a training text without its byte-order mark and with LF line ends."""
+def read_text(path: Path, originals: list[bytes] | None = None) -> bytes:
+    """Return a training text without its byte-order mark and with LF line ends.
+
+    Its unchanged bytes are appended to `originals`, because a pipe can be read only once.
+    """
     text = read_file(path, MAX_TEXT_BYTES)
     if text.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         raise ConfigurationError(f"{path} is UTF-16 text; save it as UTF-8")
@@ -67,19 +72,28 @@ def read_text(path: Path) -> bytes:
         ) from error
     if b"\0" in text:
         raise ConfigurationError(f"{path} has NUL bytes, so it is an archive or not UTF-8 text")
+    if originals is not None:
+        originals.append(text)
     return normalize_text(text)
 
 
-def read_text_files(directory: Path, names: str | Sequence[str]) -> bytes:
+def read_text_files(
+    directory: Path, names: str | Sequence[str], originals: list[bytes] | None = None
+) -> bytes:
     """Return the concatenated files of `training.text_file`, each starting on a new line."""
     text = bytearray()
     for name in [names] if isinstance(names, str) else names:
-        if text and not text.endswith(b"\n"):
-            text += b"\n"
-        text += read_text(directory / name)
+        _append_lines(text, read_text(directory / name, originals))
         if len(text) > MAX_TEXT_BYTES:
             raise ConfigurationError(f"with {name}, the text exceeds {MAX_TEXT_BYTES} bytes")
     return bytes(text)
+
+
+def _append_lines(text: bytearray, lines: bytes) -> bytearray:
+    if text and not text.endswith(b"\n"):
+        text += b"\n"
+    text += lines
+    return text
 
 
 def format_run_file(settings: RunSettings) -> str:
@@ -107,6 +121,18 @@ def create_run(
     Nothing is written unless all settings are valid, and no file of an existing run is replaced.
     Only then is `predecessor` ended.
     """
+    with ExitStack() as locks:
+        return _write_run(path, settings, text, predecessor, report_note, locks)
+
+
+def _write_run(
+    path: Path,
+    settings: RunSettings,
+    text: bytes | None,
+    predecessor: Predecessor | None,
+    report_note: Callable[[str], None],
+    locks: ExitStack,
+) -> Owner:
     directory = RunDirectory(path)
     directory.check_unused()
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
@@ -128,12 +154,16 @@ def create_run(
     )
     if model and parent and settings.parent:
         parent.verify_model_files(path / settings.parent.checkpoint, model.source_files)
+    originals: list[bytes] = []
     if model:
         plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
+        # A concurrent command would replace the shards after their digests are computed.
+        locks.enter_context(lock_directory(shards_path.with_suffix(".lock")))
+        directory.check_unused()
         shutil.rmtree(shards_path, ignore_errors=True)
         recipe, text = model.write_dataset(shards_path), b""
     else:
-        recipe, text = _load_text(path, settings, text, parent_run)
+        recipe, text = _load_text(path, settings, text, parent_run, originals)
     if parent_run:
         recipe = replace(recipe, base_model=parent_run.recipe.base_model)
         parent_run.check_shapes(recipe)
@@ -163,15 +193,15 @@ def create_run(
     decode(encode(manifest), ManifestV2)  # Only decoding checks the limits of the fields.
     verify_plugin(manifest)
     fingerprints: list[Fingerprint] = []
+    open_datasets = partial(_open_datasets, recipe, shards_path, text, originals)
     if predecessor:
-        successor = Successor(settings, placement, recipe, _open_dataset(recipe, shards_path, text))
+        successor = Successor(settings, placement, recipe, open_datasets())
         parent = predecessor.end_run(successor)
         fingerprints += successor.fingerprints
     elif exclusions and (exclusions.excluded or exclusions.saved):
-        dataset = _open_dataset(recipe, shards_path, text)
-        fingerprints += asyncio.run(
-            exclusions.check_dataset(dataset, recipe, exclusions.skips_failures)
-        )
+        for dataset in open_datasets():
+            check = exclusions.check_dataset(dataset, recipe, exclusions.skips_failures)
+            fingerprints = list(asyncio.run(check))
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = replace(manifest, initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe))
@@ -220,12 +250,20 @@ def create_run(
 
 
 def _load_text(
-    path: Path, settings: RunSettings, text: bytes | None, parent: ParentRun | None
+    path: Path,
+    settings: RunSettings,
+    text: bytes | None,
+    parent: ParentRun | None,
+    originals: list[bytes],
 ) -> tuple[RecipeV2, bytes]:
     text_file = settings.training.text_file
     is_default_text = text is None and text_file is None
     if text is None:
-        text = load_default_text() if text_file is None else read_text_files(path, text_file)
+        text = (
+            load_default_text()
+            if text_file is None
+            else read_text_files(path, text_file, originals)
+        )
     recipe = settings.training.build_recipe(text)
     if parent and is_default_text and recipe.dataset != parent.recipe.dataset:
         raise ConfigurationError(
@@ -241,10 +279,17 @@ def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> 
     return partial(parent.build_stripe, recipe)
 
 
-def _open_dataset(recipe: Recipe, shards_path: Path, text: bytes) -> Dataset:
+def _open_datasets(
+    recipe: Recipe, shards_path: Path, text: bytes, originals: Sequence[bytes]
+) -> list[Dataset]:
+    """An ancestor's hashes can be of `originals` with a CR that `text` lacks."""
     if recipe.shards:
-        return ShardedDataset(shards_path, recipe.dataset, recipe.shards)
-    return WholeDataset(text, recipe.dataset.chunk_bytes)
+        return [ShardedDataset(shards_path, recipe.dataset, recipe.shards)]
+    texts = [text]
+    if any(b"\r" in item for item in originals):
+        for parts in (map(replace_crlf, originals), originals):
+            texts.append(bytes(reduce(_append_lines, parts, bytearray())))
+    return [WholeDataset(item, recipe.dataset.chunk_bytes) for item in dict.fromkeys(texts)]
 
 
 def _write_nodes(

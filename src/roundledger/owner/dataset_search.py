@@ -1,6 +1,7 @@
 """Finds byte strings in a dataset, also where an erased chunk has cut a copy."""
 
 import codecs
+import re
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -22,7 +23,21 @@ ChunkDecoder = Callable[[int, bytes], bytes]
 
 def normalize_text(text: bytes) -> bytes:
     """Return `text` as a dataset holds it: without a byte-order mark, and with LF line ends."""
+    if b"\r" not in (text := replace_crlf(text)):
+        return text
+    return re.sub(rb"(?<!\r)\r+\n", b"\n", text).replace(b"\r", b"\n")
+
+
+def replace_crlf(text: bytes) -> bytes:
+    """Return `text` as the dataset of an earlier release holds it, which can keep a CR."""
     return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+
+
+def list_cr_variants(text: bytes) -> list[bytes]:
+    """Return the other forms in which such a dataset can hold the document `text`."""
+    document = normalize_text(text).strip()
+    variants = {document.replace(b"\n", line_end) for line_end in (b"\r", b"\r\n")}
+    return sorted((variants | {replace_crlf(text).strip()}) - {document})
 
 
 def _iterate_offsets(data: bytes, pattern: bytes, start: int = 0) -> Iterator[int]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
@@ -116,8 +116,9 @@ class Successor:
     settings: RunSettings
     placement: Placement
     recipe: Recipe
-    dataset: Dataset
-    # The exclusions that `dataset` is known to be free of.
+    # Its dataset, and the forms with other line ends in which an ancestor may have held it.
+    datasets: Sequence[Dataset]
+    # The exclusions that `datasets` are known to be free of.
     checked_exclusions: set[ExcludeData] = field(default_factory=set)
     # Of the data that any ancestor has excluded. Its own successor is checked against them.
     fingerprints: set[Fingerprint] = field(default_factory=set)
@@ -192,8 +193,9 @@ class Predecessor:
         if exclusions - successor.checked_exclusions:
             if excluded := await fetch_excluded_data(session, run.manifest, shards_path):
                 saved.update(excluded.list_document_fingerprints(owner_path))
-                check = partial(excluded.check_dataset, successor.dataset)
-                await check_unless_shared(check, *source, saved)
+                for dataset in successor.datasets:
+                    check = partial(excluded.check_dataset, dataset)
+                    await check_unless_shared(check, *source, saved)
                 if not has_document_records(owner_path, excluded.exclusions):
                     self.report_progress(
                         "Not checked: excluded documents outside a whole excluded chunk, because "
@@ -213,9 +215,10 @@ class Predecessor:
             successor.fingerprints.update(item for item in saved if not item.block_hashes)
             await self._check_ancestors(successor, ancestry)
         unchecked = saved - successor.fingerprints
-        check = partial(check_fingerprints, successor.dataset, successor.recipe, unchecked)
-        with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
-            await check_unless_shared(check, *source, saved | successor.fingerprints)
+        for dataset in successor.datasets:
+            check = partial(check_fingerprints, dataset, successor.recipe, unchecked)
+            with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
+                await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
         ranges = [item for action in exclusions for item in action.ranges]
         for path in read_unlisted_fingerprints(owner_path, ranges) if ancestry else ():
@@ -232,11 +235,10 @@ class Predecessor:
         await inherited.ask_ancestors(
             self.owner.run.manifest, ancestry, self.ancestors.urls, revoked
         )
-        successor.fingerprints.update(
-            await inherited.check_dataset(
-                successor.dataset, successor.recipe, self.skips_exclusions
+        for dataset in successor.datasets:
+            successor.fingerprints.update(
+                await inherited.check_dataset(dataset, successor.recipe, self.skips_exclusions)
             )
-        )
         for note in inherited.notes:
             self.report_progress(note)
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.owner.dataset_search import find_occurrences, normalize_text
+from roundledger.owner.dataset_search import find_occurrences, list_cr_variants, normalize_text
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import collect_chunks
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
@@ -157,6 +157,8 @@ class TakedownPlanner:
         recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
         dataset: Dataset
         decode_chunk, lost = None, dict[int, Digest]()
+        # The index of a document, and another form of it.
+        variants: list[tuple[int, bytes]] = []
         if recipe.shards:
             from roundledger.owner.models.token_text import TokenText
 
@@ -169,9 +171,10 @@ class TakedownPlanner:
             if lost := await self._find_lost_removals(removed):
                 removed = build_removed_chunks(map_digests(removed) | lost)
             dataset = await self._downloader.fetch_text(self._spec, removed)
-            groups = [
-                [normalize_text(read_file(path, MAX_DOCUMENT_BYTES)).strip()] for path in paths
-            ]
+            texts = [read_file(path, MAX_DOCUMENT_BYTES) for path in paths]
+            groups = [[normalize_text(item).strip()] for item in texts]
+            for index, item in enumerate(texts if b"\r" in dataset.text else ()):
+                variants += ((index, variant) for variant in list_cr_variants(item))
         names: list[str] = []
         patterns: list[bytes] = []
         for path, group in zip(paths, groups, strict=True):
@@ -179,8 +182,10 @@ class TakedownPlanner:
                 raise ConfigurationError(f"{path} holds no document")
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
+        indexes, searched = zip(*enumerate(patterns), *variants, strict=True)
+        found = find_occurrences(dataset, searched, decode_chunk, includes_erased)
         occurrences = await asyncio.to_thread(
-            set, find_occurrences(dataset, patterns, decode_chunk, includes_erased)
+            set, ((indexes[index], item) for index, item in found)
         )
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.

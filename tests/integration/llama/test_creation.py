@@ -171,3 +171,23 @@ def test_other_weights_in_the_directory_of_the_model_are_ignored(tmp_path, model
     shutil.copytree(model_path, tmp_path, dirs_exist_ok=True)
     save_file({"model.norm.weight": np.zeros(128, np.float32)}, tmp_path / "model_old.safetensors")
     assert np.array_equal(read_weights(tmp_path), read_weights(model_path))
+
+
+def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, monkeypatch):
+    (tmp_path / "a.jsonl").write_bytes(JSON_LINES * 20)
+    command = "init", tmp_path / "run", "--model", model_path, "--data", tmp_path / "a.jsonl"
+    write_dataset = ModelPreparation.write_dataset
+
+    def write_and_repeat_command(*arguments):
+        recipe = write_dataset(*arguments)
+        monkeypatch.setattr(ModelPreparation, "write_dataset", write_dataset)
+        assert "another process" in run_failing(*command)
+        return recipe
+
+    monkeypatch.setattr(ModelPreparation, "write_dataset", write_and_repeat_command)
+    run_json(*command)
+    directory = RunDirectory(tmp_path / "run")
+    tokens = np.concatenate(
+        read_tokens(directory.shards_path, directory.read_run().manifest.recipe)
+    )
+    assert decode_documents(model_path, tokens) == DOCUMENTS * 20

@@ -1,0 +1,42 @@
+"""Line ends hide no excluded document, also in a dataset in which an earlier release kept CR."""
+
+import pytest
+
+from roundledger.owner.creation import create_run, read_text
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from tests.owner.test_hand_over import TEXT, fetch_parent
+from tests.support.commands import run_command, run_failing, run_json, start_cluster
+
+LINES = [TEXT[start : start + 50].encode() for start in range(0, 500, 50)]
+PADDING = TEXT[500:].encode()
+
+
+def test_every_line_end_becomes_lf(tmp_path):
+    (tmp_path / "text").write_bytes(b"a\r\nb\rc\r\r\nd\r\re\n")
+    assert read_text(tmp_path / "text") == b"a\nb\nc\nd\n\ne\n"
+
+
+@pytest.mark.parametrize(
+    ("stored_end", "source_end"), [(b"\r", b"\r"), (b"\r\n", b"\r\r\n"), (b"\r\n", b"\r\n")]
+)
+def test_data_with_a_stored_cr_is_recognized(tmp_path, stored_end, source_end):
+    path, source_path = tmp_path / "run", tmp_path / "text"
+    settings = RunSettings(
+        training=TrainingSettings(
+            "synthetic", str(source_path), program_settings={"parameter_count": 64}
+        ),
+        rounds=RoundSettings(round_seconds=0.5, window_seconds=0.2, last_round=1),
+        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+    )
+    create_run(path, settings, text=stored_end.join(LINES) + PADDING + b"\n".join(LINES))
+    source_path.write_bytes(source_end.join(LINES) + PADDING)
+    (tmp_path / "document").write_bytes(b"\n".join(LINES))
+    with start_cluster(path):
+        invite = run_command("invite", path, "--role", "host").stdout
+        run_json("join", invite, "--state-directory", tmp_path / "host")
+        options = *fetch_parent(path, tmp_path / "checkpoint"), "--parent-directory", path
+        run_json("data", "exclude", path, "--bytes", "0-499")
+        assert "excluded data" in run_failing("init", tmp_path / "next", *options)
+        assert "excluded data" in run_failing("hand-over", path, tmp_path / "new")
+        report = run_json("data", "rounds", path, "--document", tmp_path / "document")
+    assert len(report["chunks"]) == 2
