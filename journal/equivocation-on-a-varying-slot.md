@@ -11,7 +11,7 @@ because it needs a new command, which is no proof that it cannot be fixed.
 **Fix.** In a plug-in's run under revision 1 or of version 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
 from every round that was not final. The referee runs its usual trials of the slot, and logs `variation` or the `equivocation`.
 
-- It does so only for a slot that the key may fill now, or for which the ledger holds its header. Beyond 64 per key, a proof [waits](deferred-suspicions.md).
+- It does so only for a slot that the key may fill now or [has recently missed](late-equivocations.md), or for which the ledger holds its header. Beyond 64 per key, a proof [waits](deferred-suspicions.md).
 - A slot of a participant that is no host convicts at once, and one whose data is removed without a trial.
 - Once a slot has varied, replicas refuse another referee's `equivocation` for it.
 - A pair for any other slot is dropped. It has no effect, and cannot be tried.

@@ -15,13 +15,14 @@ from roundledger.ledger.suspicions import (
 )
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import PROPOSE, ProposeRequest
-from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.participation import ENROLL, SUBMIT_ORDER, EnrollRequest, OrderRequest
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.orders import ExcludeData, Order, RemoveData, Revoke
+from roundledger.protocol.signatures import SigningKey
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
@@ -139,6 +140,37 @@ def test_equivocation_on_an_unfilled_slot_with_removed_data_convicts():
     cluster.loop.run(run_scenario())
 
 
+@pytest.mark.parametrize(
+    ("round_number", "is_varying", "is_convicted"),
+    [(2, False, True), (2, True, False), (1, False, False)],
+    ids=["single_result", "varying", "beyond_history_bound"],
+)
+def test_late_pair_for_a_hosts_own_final_slot_is_tried(
+    monkeypatch, tmp_path, round_number, is_varying, is_convicted
+):
+    counter = itertools.count(1, is_varying)
+    edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
+    cluster = create_audited_cluster(host_count=1, history_bound=2, backlog_bound=2)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(1)
+        state, session = await wait_for_completion(cluster), cluster.create_session("user")
+        enrollment = cluster.keyed_run.build_enrollment(0, is_host=True, is_auditor=False)
+        await session.call_replica(ENROLL, EnrollRequest(enrollment))
+        base_digest = (await fetch_task(cluster, round_number, 1)).header.body.slot.base_digest
+        bodies = (build_header(Slot(round_number, base_digest, 0), 0, item).body for item in "ab")
+        headers = [cluster.keyed_run.sign_as(0, body) for body in bodies]
+        get_detector(cluster, "aggregator-0").add_headers(headers)
+        await asyncio.sleep(10)
+        assert (0 in state.convictions, bool(state.variations)) == (is_convicted, is_varying)
+        assert not state.suspicions
+        await export_run(session, cluster.run, tmp_path)
+
+    cluster.loop.run(run_scenario())
+    assert replay_export(tmp_path, reexecute=True).final_rounds == 3
+
+
 def start_script():
     script = AuditScript(2, 1)
     script.apply(REVISION)
@@ -169,9 +201,28 @@ def test_only_a_slot_of_the_key_is_tried_and_no_slot_of_a_lost_history_convicts(
         assert build_equivocation_command(script.state, build_proof(*arguments)) is None
     script.accept_hosts([1])
     script.seal_round()
-    assert build_equivocation_command(script.state, build_proof(1, base_digest)) is None
+    assert build_equivocation_command(script.state, build_proof(1, base_digest, 1)) is None
+    proof = build_proof(1, base_digest)
+    assert build_equivocation_command(script.state, proof) == entries.SuspectEquivocation(proof)
+    lost_pair = (
+        SigningKey(bytes(32)).sign(script.state.run_id, i.body, bytes(32))
+        for i in (proof.first, proof.second)
+    )
+    assert build_equivocation_command(script.state, EquivocationProof(*lost_pair)) is None
+    script.apply_order(Revoke((0,)))
+    assert build_equivocation_command(script.state, proof) is None
     proof = build_proof(1, base_digest, host_index=1000)
     assert build_equivocation_command(script.state, proof) == entries.RecordEquivocation(proof)
+
+
+def test_variation_of_a_missed_slot_leaves_its_committed_round_unchanged():
+    script, base_digest = start_script()
+    script.accept_hosts([1])
+    script.close_round()
+    script.apply(build_equivocation_command(script.state, proof := build_proof(1, base_digest)))
+    script.apply(entries.RecordVariation(proof.first))
+    script.settle_rounds()
+    assert (script.state.final_round, script.state.rollbacks) == (1, [])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="clones sign it in a lost history")

@@ -8,7 +8,10 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.disputes import check_equivocation, has_varied
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.protocol.contributions import Header
+from roundledger.ledger.takedowns import has_current_exclusions, may_read_removed_data
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.training.built_ins import BUILT_IN_PROGRAMS
@@ -40,12 +43,36 @@ def _is_assigned_slot(state: LedgerState, header: Header) -> bool:
     )
 
 
+def _is_missed_slot(
+    state: LedgerState, signed_header: SignedHeader, final_base_digest: Digest | None
+) -> bool:
+    """Return whether this is the executor's own slot of a recent round, and can be tried.
+
+    Older slots would let a key hold finality with every slot on which the plug-in raises.
+    """
+    slot, executor_index = signed_header.body.slot, signed_header.body.executor_index
+    round_, base_digest = state.rounds.get(slot.round_number), final_base_digest
+    if round_ and round_.phase is not Phase.ABANDONED:
+        base_digest = round_.base_digest
+    return (
+        (slot.host_index, slot.base_digest) == (executor_index, base_digest)
+        and executor_index not in state.revocations
+        and slot.round_number > state.final_round - state.policy.history_bound
+        and has_current_exclusions(state, signed_header)
+        and not may_read_removed_data(state, slot.round_number)
+    )
+
+
 def build_equivocation_command(
-    state: LedgerState, proof: EquivocationProof, is_final: bool = False
+    state: LedgerState,
+    proof: EquivocationProof,
+    is_final: bool = False,
+    final_base_digest: Digest | None = None,
 ) -> RecordEquivocation | SuspectEquivocation | None:
     """Return what the node that found `proof` logs. This is no rule of the transition.
 
     `is_final` says that a final round holds a header of the same slot and executor.
+    `final_base_digest` is the base of the slot's round, if that is final.
     """
     header = proof.first.body
     host = state.participants.get(header.slot.host_index)
@@ -53,6 +80,7 @@ def build_equivocation_command(
         return RecordEquivocation(proof)
     # Any other slot may be from a history that a restore has discarded, and has no effect here.
     is_real = is_final or _is_assigned_slot(state, header)
+    is_real |= _is_missed_slot(state, proof.first, final_base_digest)
     is_new = not _is_suspected_or_varying(state, proof)
     return SuspectEquivocation(proof) if is_real and is_new else None
 

@@ -100,6 +100,11 @@ def has_removed_data(state: LedgerState, slot: Slot) -> bool:
     return state.removal is not None and state.removal.includes_slot(slot)
 
 
+def may_read_removed_data(state: LedgerState, round_number: int) -> bool:
+    """For a slot that the ledger never held, since a removal lists only the others."""
+    return state.removal is not None and round_number < state.exclusions[-1].first_round
+
+
 def awaits_removal(state: LedgerState, round_number: int) -> bool:
     """Return whether the round may have read excluded chunks that are not removed yet."""
     return (

@@ -13,7 +13,7 @@ from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
-from roundledger.ledger.takedowns import has_removed_data
+from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
@@ -152,9 +152,8 @@ class Judge:
             return round_.stripe_weights.get(slot.base_digest) if round_ else None
         reader.session.observe_position(state.position)
         reply = await reader.fetch_round(slot.round_number)
-        # A removal lists only the readers that the ledger held.
         is_filled = any(item.body.slot == slot for item in reply.headers)
-        may_lack_data = state.removal and slot.round_number < state.exclusions[-1].first_round
+        may_lack_data = may_read_removed_data(state, slot.round_number)
         if reply.summary.base_digest != slot.base_digest or (may_lack_data and not is_filled):
             return None
         return await fetch_base_weights(reader, self._run.manifest, reply)

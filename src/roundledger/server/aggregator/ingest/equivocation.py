@@ -22,7 +22,7 @@ from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
-from roundledger.protocol.entries import Accept
+from roundledger.protocol.entries import Accept, RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
@@ -212,8 +212,7 @@ class EquivocationDetector:
             self._drop_headers(damaged)
             self.add_headers(signed for signed in pair if signed not in damaged)
             return
-        is_final = await self._has_final_header(proof.first.body)
-        command = build_equivocation_command(ledger.state, proof, is_final)
+        command = await self._build_command(proof)
         if command and can_convict_equivocator(ledger.state, proof.first.body):
             if exceeds_suspicion_limit(ledger.state, command):
                 raise UnavailableError(f"executor {executor_index} has too many open suspicions")
@@ -224,13 +223,16 @@ class EquivocationDetector:
             for slot in [slot for slot, item in kept.items() if item.body not in self._unsettled]:
                 del kept[slot]
 
-    async def _has_final_header(self, header: Header) -> bool:
-        """Only a plug-in's run needs the answer, so no other proof waits for a read."""
-        ledger, slot = self._ledger, header.slot
-        if slot.round_number > ledger.state.final_round or not uses_suspicions(ledger.state):
-            return False
-        content = await ledger.fetch_round(slot.round_number)
-        return content.judge_header(header) in (Admission.ACCEPTED, Admission.EQUIVOCATION)
+    async def _build_command(
+        self, proof: EquivocationProof
+    ) -> RecordEquivocation | SuspectEquivocation | None:
+        """Only a plug-in's run needs the final round, so no other proof waits for a read."""
+        ledger, header = self._ledger, proof.first.body
+        if header.slot.round_number > ledger.state.final_round or not uses_suspicions(ledger.state):
+            return build_equivocation_command(ledger.state, proof)
+        content = await ledger.fetch_round(header.slot.round_number)
+        is_held = content.judge_header(header) in (Admission.ACCEPTED, Admission.EQUIVOCATION)
+        return build_equivocation_command(ledger.state, proof, is_held, content.base_digest)
 
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
         """Search by value, because a wrong value also changes a header's keys."""
