@@ -155,3 +155,19 @@ async def test_a_damaged_copy_of_a_reader_of_removed_data_is_replaced():
     disk.flip_bit(name)
     await asyncio.sleep(20)
     assert disk.copy_image()[name] == expected
+
+
+@run_simulated
+async def test_a_damaged_copy_is_replaced_although_other_readers_of_its_round_are_lost():
+    cluster = await archive_fakes(LARGE_HOST_COUNT)
+    await remove_data(cluster, (0, 1, 2))
+    for index, disk in enumerate(cluster.disks):
+        for name in cluster.list_files(index, ".update")[1:]:
+            disk.delete_file(name)
+    cluster.restart_nodes()
+    await check_replay_inputs_after_loss(cluster)
+    disk, [name] = cluster.disks[0], cluster.list_files(0, ".update")
+    expected = disk.copy_image()[name]
+    disk.flip_bit(name)
+    await asyncio.sleep(20)
+    assert disk.copy_image()[name] == expected

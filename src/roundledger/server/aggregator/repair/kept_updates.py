@@ -4,6 +4,7 @@ They take only spare space, and a short disk evicts them before any backup.
 """
 
 import asyncio
+from collections import defaultdict
 
 from roundledger.protocol.takedowns import RoundReaders
 from roundledger.server.aggregator.peers import PeerGroup
@@ -31,8 +32,8 @@ class RemovedDataKeeper:
         # Readers that were not all copied: for lack of space, or because only their sum was left.
         self._omitted: set[RoundReaders] = set()
         self._lost: set[RoundReaders] = set()
-        # By round number: the update indexes of its copies, once they are complete.
-        self._kept_indexes: dict[int, list[int]] = {}
+        # By round number: the update indexes of its copies.
+        self._kept_indexes: defaultdict[int, set[int]] = defaultdict(set)
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
         self._eviction_count = 0
@@ -64,7 +65,7 @@ class RemovedDataKeeper:
 
     async def scrub_round(self, round_number: int) -> None:
         store = self._store
-        for update_index in self._kept_indexes.get(round_number, ()):
+        for update_index in sorted(self._kept_indexes.get(round_number, ())):
             if not await store.history.find_kept_update(round_number, update_index):
                 self.forget_round(round_number)
                 return
@@ -72,7 +73,10 @@ class RemovedDataKeeper:
 
     def forget_round(self, round_number: int) -> None:
         """Copy the round's updates again once the disk has spare space."""
-        self._kept = {item for item in self._kept if item.round_number != round_number}
+        for readers in self._kept, self._omitted, self._lost:
+            readers.difference_update(
+                [item for item in readers if item.round_number == round_number]
+            )
         self._completed_removal = None
         self._kept_indexes.pop(round_number, None)
         self._eviction_count += 1
@@ -82,16 +86,18 @@ class RemovedDataKeeper:
         return count_spare_bytes(self._store) >= self._store.stripe.payload_bytes
 
     async def _keep_updates(self, readers: RoundReaders) -> None:
-        eviction_count, is_damaged, is_omitted, is_lost = self._eviction_count, False, False, False
+        eviction_count = self._eviction_count
+        is_damaged = is_archived = is_omitted = is_lost = False
         store, history, number = self._store, self._store.history, readers.round_number
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
-        kept_indexes = []
         for update_index, header in enumerate(content.headers):
             if header.body.slot.host_index not in readers.host_indexes:
                 continue
             if await history.find_kept_update(number, update_index):
-                kept_indexes.append(update_index)
+                self._kept_indexes[number].add(update_index)
+                continue
+            if is_archived:
                 continue
             if (index := await history.find_index(number)) and index.location in PRUNED_LOCATIONS:
                 break
@@ -104,8 +110,8 @@ class RemovedDataKeeper:
                 if not is_damaged and await has_intact_blocks(
                     store, await history.read_index(number)
                 ):
-                    is_omitted = True
-                    break
+                    is_omitted = is_archived = True
+                    continue
                 is_damaged = True
                 store.record_damage(number)
             store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
@@ -118,11 +124,12 @@ class RemovedDataKeeper:
                 is_lost = True
             else:
                 await store.backups.write_kept_update(number, update_index, payload)
-                kept_indexes.append(update_index)
+                self._kept_indexes[number].add(update_index)
+        if self._eviction_count != eviction_count:
+            return
         if is_omitted:
             self._omitted.add(readers)
         elif is_lost:
             self._lost.add(readers)
-        elif self._eviction_count == eviction_count:
+        else:
             self._kept.add(readers)
-            self._kept_indexes[number] = kept_indexes
