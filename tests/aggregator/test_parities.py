@@ -218,3 +218,52 @@ async def test_a_start_notices_missing_updates_that_the_archive_does_not_have_ye
         await cluster.wait_until_ready()
         await wait_until(lambda: not cluster.get_metric(0, "incomplete_final_rounds"))
         assert cluster.count_local_rounds(0) == 3
+
+
+async def skip_last_parity(round_count, **settings):
+    """Every disk is short when the last round leaves it."""
+    cluster = await Cluster(archive=create_archive(), **settings).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(round_count - 1, is_finalized=True)
+    await cluster.wait_until_archived()
+    with cluster.archive.fail_requests(Random(1)):
+        await cluster.run_rounds(1, is_finalized=True)
+        await cluster.wait_for_history()
+        space = cluster.nodes[0].members[0].store.space
+        set_free_bytes(cluster, space.count_required_bytes(margin_rounds=-2))
+        await asyncio.sleep(5)
+    await cluster.wait_until_archived()
+    for index in cluster.indexes:
+        assert len(cluster.list_files(index, ".parity")) == round_count - 1
+    return cluster
+
+
+def set_free_bytes(cluster, free_bytes):
+    for disk in cluster.disks:
+        disk.get_free_bytes = lambda: free_bytes
+
+
+@run_simulated
+async def test_a_skipped_parity_is_built_once_it_delays_no_round():
+    cluster = await skip_last_parity(2, keep_backups=False)
+    space = cluster.nodes[0].members[0].store.space
+    set_free_bytes(cluster, space.count_required_bytes() + 1)
+    await asyncio.sleep(30)
+    assert len(cluster.list_files(0, ".parity")) == 1
+    set_free_bytes(cluster, space.count_required_bytes(margin_rounds=1))
+    await asyncio.sleep(30)
+    set_free_bytes(cluster, 10**9)
+    await check_recovery(cluster)
+
+
+@run_simulated
+async def test_rounds_before_the_first_parity_get_one_only_from_spare_space():
+    """Release 0.2.0 may have archived them, on disks that were sized without parities."""
+    cluster = await skip_last_parity(1)
+    space = cluster.nodes[0].members[0].store.space
+    set_free_bytes(cluster, space.count_required_bytes(margin_rounds=1))
+    await asyncio.sleep(30)
+    assert not cluster.list_files(0, ".parity")
+    set_free_bytes(cluster, 10**9)
+    await asyncio.sleep(30)
+    assert cluster.list_files(0, ".parity")

@@ -6,10 +6,15 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.parities import restore_parity
-from roundledger.server.aggregator.repair.scrubber import iterate_complete_rounds
+from roundledger.server.aggregator.repair.backups import count_spare_bytes
+from roundledger.server.aggregator.repair.parities import build_parity, restore_parity
+from roundledger.server.aggregator.repair.scrubber import (
+    iterate_complete_rounds,
+    wait_for_rate_limit,
+)
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
@@ -17,7 +22,8 @@ from roundledger.server.aggregator.store.archived_rounds import (
     build_result_objects,
     format_block_name,
 )
-from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex, Location
+from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import DamagedRecordError
@@ -34,6 +40,7 @@ class ArchiveScrubber:
         self._archive = archive
         self._peers = peers
         self._random = random
+        self._first_parity_round = MAX_INTEGER
 
     async def run(self) -> NoReturn:
         while True:
@@ -64,6 +71,22 @@ class ArchiveScrubber:
             if await self._is_lost(index, name, digest, len(data)):
                 store.unarchived_rounds.add(number)
                 store.changes.notify()
+        if await store.history.find_parity(number):
+            self._first_parity_round = min(self._first_parity_round, number)
+        elif index.location is Location.ARCHIVED and total_bytes and self._may_add_parity(number):
+            store.space.allocate_bytes(store.stripe.payload_bytes, SpaceUse.OPTIONAL)
+            async with store.history.lock_round(number):
+                await build_parity(store, index.commit)
+            await wait_for_rate_limit(store.stripe, total_bytes)
+
+    def _may_add_parity(self, number: int) -> bool:
+        """Nothing evicts a parity, so it must not take the space that rounds need."""
+        store, space, byte_count = self._store, self._store.space, self._store.stripe.payload_bytes
+        if number > self._first_parity_round:
+            return space.free_bytes - byte_count > space.count_required_bytes()
+        # Release 0.2.0 may have archived the round, on a disk that was sized without parities.
+        total_bytes = store.ledger.state.final_round * byte_count * store.stripe.held_stripe_count
+        return store.stripe.settings.keep_backups and count_spare_bytes(store) >= 2 * total_bytes
 
     async def _is_lost(self, index: FinalIndex, name: str, digest: Digest, byte_count: int) -> bool:
         """An object that fails without being lost does not keep the others from being checked."""

@@ -18,6 +18,7 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import UPDATE_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import StorageError
 
 
@@ -31,11 +32,15 @@ async def store_parity(store: StripeStore, index: FinalIndex) -> None:
     """Call before the local updates that `index` names are deleted."""
     has_updates = index.location in UPDATE_LOCATIONS and index.commit.update_count > 0
     if store.archive and has_updates and _has_room(store):
-        parity = bytearray(store.stripe.payload_bytes)
-        async for _, payloads in store.iterate_payloads(index.commit):
-            await asyncio.to_thread(xor_payloads, parity, payloads)
-        with suppress(StorageError):  # The disk may need the deletion; peers have a parity too.
-            await store.history.write_parity(index.commit.round_number, parity)
+        await build_parity(store, index.commit)
+
+
+async def build_parity(store: StripeStore, commit: StripeCommit) -> None:
+    parity = bytearray(store.stripe.payload_bytes)
+    async for _, payloads in store.iterate_payloads(commit):
+        await asyncio.to_thread(xor_payloads, parity, payloads)
+    with suppress(StorageError):  # The disk may need the deletion, and the scrubber tries again.
+        await store.history.write_parity(commit.round_number, parity)
 
 
 async def restore_parity(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
