@@ -8,6 +8,7 @@ import pytest
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.repair import archiver
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.simulation.loop import wait_until
 
 
@@ -149,3 +150,21 @@ async def test_a_slow_upload_delays_no_deletion_and_is_not_repeated():
     assert list(map(cluster.count_local_rounds, cluster.indexes)) == [2, 2, 2]
     await cluster.wait_until_archived()
     assert sum(key.endswith("/000000") for key in archive.written_keys) == 3
+
+
+@pytest.mark.parametrize("has_rollback", [False, True])
+@run_simulated
+async def test_a_store_that_hangs_delays_no_copy_from_the_group(has_rollback):
+    cluster = await Cluster(archive=create_archive(), policy=SELECTIVE).start()
+    cluster.archive._wait_for_reply = asyncio.Event().wait
+    cluster.network.partition(["aggregator-0"], ["aggregator-1", "aggregator-2"])
+    cluster.crash_node(0)
+    await cluster.run_rounds(1)
+    if has_rollback:
+        cluster.replica.convict_participant(0)
+        await cluster.close_round()
+    cluster.start_node(0)
+    await asyncio.sleep(20)
+    cluster.network.heal()
+    await asyncio.sleep(20)
+    assert not cluster.get_metric(0, "incomplete_final_rounds")

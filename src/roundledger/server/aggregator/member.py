@@ -140,6 +140,7 @@ class GroupMember:
             self._sums.reconcile_files,
             self._weights.reconcile_files,
             self._repairer.reconcile,
+            self._repairer.reconcile_uncopied_rounds,
             self._keeper.reconcile,
             lost_rounds.reconcile,
             AbandonedCommitRepairer(store, self.peers, self.deriver, self._restorer).reconcile,

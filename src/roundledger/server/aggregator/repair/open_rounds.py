@@ -1,7 +1,9 @@
 """Obtains the updates and deltas of non-final rounds that the ledger names and this disk lacks."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
+from functools import partial
 
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.reads import Phase
@@ -21,6 +23,20 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 # Repair therefore waits until a round has received nothing for this long.
 RELAY_GRACE_MS = 100
 
+# Takes a round and the log index up to which it is repaired.
+_Repair = Callable[[Round, int], Awaitable[None]]
+
+
+async def _attempt_repairs(repairs: Iterable[_Repair], round_: Round, log_index: int) -> list[str]:
+    """Return a message per failure."""
+    failures = []
+    for repair in repairs:
+        try:
+            await repair(round_, log_index)
+        except RECOVERABLE_ERRORS as error:
+            failures.append(f"round {round_.round_number}: {error}")
+    return failures
+
 
 class OpenRoundRepairer:
     def __init__(
@@ -36,6 +52,11 @@ class OpenRoundRepairer:
         self._pacer = pacer
         self._deriver = deriver
         self._restorer = restorer
+        # The rounds with a delta or a struck update that the group did not supply.
+        self._uncopied_rounds: set[int] = set()
+        # The objects of later entries may still arrive without repair.
+        self._awaited_log_index = 0
+        self._fetch_delta = partial(fetch_delta, store, peers)
 
     def holds_round(self, round_: Round) -> bool:
         """Return whether this disk has everything that a committed round needs to become final."""
@@ -67,6 +88,7 @@ class OpenRoundRepairer:
         await self._pacer.wait_for_state_transfers()
         log_index, file_sizes = ledger.state.log_index, self._get_file_sizes()
         await asyncio.sleep(RELAY_GRACE_MS / 1000)
+        self._awaited_log_index = log_index
         grown_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
         # Fetching what a slow disk has yet to write would store it twice.
         growing_rounds = grown_rounds.keys() | store.rounds.unwritten_counts.keys()
@@ -78,16 +100,60 @@ class OpenRoundRepairer:
                 and self._restorer.fetched_count - fetched_count >= store.stripe.batch_count
             ):
                 break  # The rounds that the next result needs have the link to themselves.
-            repairs = [self._repair_deltas, self._repair_abandoned_deltas, self._repair_struck]
+            repairs: list[_Repair] = [self._copy_group_deltas, self._copy_group_struck]
             if round_.round_number not in growing_rounds:
                 repairs.insert(0, self._repair_updates)
-            for repair in repairs:
-                try:
-                    await repair(round_, log_index)
-                except RECOVERABLE_ERRORS as error:
-                    failures.append(f"round {round_.round_number}: {error}")
+            failures += await _attempt_repairs(repairs, round_, log_index)
+        self._raise_first_failure(failures)
+
+    async def reconcile_uncopied_rounds(self) -> None:
+        """This asks the archive, which can hang, so it runs beside `reconcile`."""
+        await self._pacer.wait_for_state_transfers()
+        state, failures = self._store.ledger.state, []
+        rounds = [
+            round_
+            for number, round_ in state.rounds.items()
+            if number in self._uncopied_rounds and not self.is_complete(round_)
+        ]
+        self._uncopied_rounds = {round_.round_number for round_ in rounds}
+        repairs = self._repair_deltas, self._repair_abandoned_deltas, self._repair_struck
+        for round_ in reversed(rounds):
+            failures += await _attempt_repairs(repairs, round_, self._awaited_log_index)
+        self._raise_first_failure(failures)
+
+    def _raise_first_failure(self, failures: list[str]) -> None:
         if failures:
-            raise UnavailableError(f"stripe {store.stripe.index} is incomplete in {failures[0]}")
+            index = self._store.stripe.index
+            raise UnavailableError(f"stripe {index} is incomplete in {failures[0]}")
+
+    def _record_uncopied_round(self, number: int) -> None:
+        if number not in self._uncopied_rounds:
+            self._uncopied_rounds.add(number)
+            self._store.changes.notify()
+
+    async def _copy_group_deltas(self, round_: Round, log_index: int) -> None:
+        store, number, outage = self._store, round_.round_number, None
+        for commit in filter(None, (round_.commit, *store.ledger.list_abandoned_commits(number))):
+            digest = commit.results[store.stripe.index].delta
+            try:
+                if commit.commit_index <= log_index and digest not in store.irreproducible_digests:
+                    await self._copy_delta(number, digest, self._peers.fetch_object)
+            except RequestError as error:
+                self._record_uncopied_round(number)
+                if not isinstance(error, NotFoundError):
+                    outage = error
+        if outage:
+            raise outage
+
+    async def _copy_group_struck(self, round_: Round, _log_index: int) -> None:
+        number = round_.round_number
+        try:
+            for header, _ in self._list_missing_struck(round_):
+                if await self._restorer.copy_batch(number, [header]):
+                    self._record_uncopied_round(number)
+        except RequestError:
+            self._record_uncopied_round(number)
+            raise
 
     def _get_file_sizes(self) -> dict[int, int]:
         rounds = self._store.rounds
@@ -142,7 +208,9 @@ class OpenRoundRepairer:
         stripe_index, number = self._store.stripe.index, round_.round_number
         if (commit := round_.commit) and commit.commit_index <= log_index:
             try:
-                await self._copy_delta(number, commit.results[stripe_index].delta)
+                await self._copy_delta(
+                    number, commit.results[stripe_index].delta, self._fetch_delta
+                )
             except RequestError:
                 if self._deriver.get_derived_round() < number:
                     raise
@@ -154,14 +222,14 @@ class OpenRoundRepairer:
             digest = abandoned.results[stripe_index].delta
             try:
                 if digest not in self._store.irreproducible_digests:
-                    await self._copy_delta(number, digest)
+                    await self._copy_delta(number, digest, self._fetch_delta)
             except NotFoundError:
                 self._store.record_lost_part(number, digest)
 
-    async def _copy_delta(self, number: int, digest: Digest) -> None:
+    async def _copy_delta(
+        self, number: int, digest: Digest, fetch: Callable[[int, Digest], Awaitable[bytes]]
+    ) -> None:
         store = self._store
         if number > store.ledger.state.final_round and not store.rounds.holds(number, digest):
-            delta = store.deltas.get(digest) or await fetch_delta(
-                store, self._peers, number, digest
-            )
+            delta = store.deltas.get(digest) or await fetch(number, digest)
             await store.store_delta(number, digest, delta)
