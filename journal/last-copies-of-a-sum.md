@@ -6,7 +6,7 @@
 the members before they were done. A restart repeats the re-executions, because only memory holds which rounds are irreparable; export and replay then took about 100 s. A stored mark was
 rejected: one wrong answer of a referee would end a round's repair for good.
 
-An honest run on disks of 9 MB also recovered from an emptied archive, after 121 s and four failed exports.
+An honest run on disks of 9 MB also recovered from an emptied archive, after 121 s and four failed exports. [One export now suffices](repair-order-after-archive-loss.md).
 
 But an irreparable round stays incomplete, and scrubbing and copying covered only complete rounds.
 

@@ -257,6 +257,8 @@ class _Call(Generic[RequestT, ReplyT]):
         self._attempts: dict[str, asyncio.Task[None]] = {}
         self._nodes_without_failure = set(node_names)
         self._first_failure_ms: float | None = None
+        # The time of the latest error with `is_repairing`.
+        self._repair_ms = -math.inf
         # The nodes whose latest reply was `in_progress`, and one item per failure after such a one.
         self._preparing_names: set[str] = set()
         self._failed_preparations: list[str] = []
@@ -475,6 +477,8 @@ class _Call(Generic[RequestT, ReplyT]):
         session, now_ms = self._session, get_monotonic_ms()
         session.suspect_node(node_name)
         self._raise_if_missing()
+        if isinstance(error, RequestError) and error.is_repairing:
+            self._silence_start_ms = self._repair_ms = now_ms
         silence_ms = now_ms - self._silence_start_ms
         if not self._nodes_without_failure and 0 < (session.retry_timeout_ms or 0) <= silence_ms:
             raise self._build_timeout_error(silence_ms, error) from error
@@ -482,7 +486,8 @@ class _Call(Generic[RequestT, ReplyT]):
             self._first_failure_ms = self._next_attempt_ms = now_ms
         else:
             elapsed_ms = now_ms - self._first_failure_ms
-            if session.retry_timeout_ms is not None and elapsed_ms >= session.retry_timeout_ms:
+            stalled_ms = min(elapsed_ms, now_ms - self._repair_ms)
+            if session.retry_timeout_ms is not None and stalled_ms >= session.retry_timeout_ms:
                 raise self._build_timeout_error(elapsed_ms, error) from error
             backoff_ms = max(
                 MIN_BACKOFF_MS, min(session.max_backoff_ms, elapsed_ms * BACKOFF_FRACTION)

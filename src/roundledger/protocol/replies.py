@@ -39,6 +39,8 @@ class ErrorReply(Message, frozen=True):
     position: Position | None = None
     retry_after_ms: Unsigned | None = None
     assignment: Assignment | None = None
+    # The object's repair is advancing, so a reader restarts its retry timeout.
+    is_repairing: bool = False
 
 
 class RequestError(RoundledgerError):
@@ -54,15 +56,22 @@ class RequestError(RoundledgerError):
         position: Position | None = None,
         retry_after_ms: int | None = None,
         assignment: Assignment | None = None,
+        is_repairing: bool = False,
     ) -> None:
         super().__init__(message)
         self.position = position
         self.retry_after_ms = retry_after_ms
         self.assignment = assignment
+        self.is_repairing = is_repairing
 
     def build_reply(self, position: Position) -> ErrorReply:
         return ErrorReply(
-            self.code, str(self), self.position or position, self.retry_after_ms, self.assignment
+            self.code,
+            str(self),
+            self.position or position,
+            self.retry_after_ms,
+            self.assignment,
+            self.is_repairing,
         )
 
 
@@ -151,4 +160,5 @@ def build_error(reply: ErrorReply) -> RequestError:
         position=reply.position,
         retry_after_ms=reply.retry_after_ms,
         assignment=reply.assignment,
+        is_repairing=reply.is_repairing,
     )

@@ -107,6 +107,9 @@ class GroupMember:
         self._removed_data = RemovedDataKeeper(store, peers, self._keeper)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
+        self._lost_rounds = LostRoundRepairer(
+            store, peers, self._keeper, deriver, self._restorer, context.problems
+        )
         self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
 
         self._weights = weights = WeightsBuilder(
@@ -131,9 +134,6 @@ class GroupMember:
     async def run(self) -> None:
         store, states, context = self.store, self.states, self._shared.context
         scrubber = Scrubber(store, states, self._weights_store, context.random, self._shared.pacer)
-        lost_rounds = LostRoundRepairer(
-            store, self.peers, self._keeper, self.deriver, self._restorer, context.problems
-        )
         reconcilers = [
             scrubber.repair_segments,
             states.reconcile_snapshots,
@@ -142,7 +142,7 @@ class GroupMember:
             self._repairer.reconcile,
             self._repairer.reconcile_uncopied_rounds,
             self._keeper.reconcile,
-            lost_rounds.reconcile,
+            self._lost_rounds.reconcile,
             AbandonedCommitRepairer(store, self.peers, self.deriver, self._restorer).reconcile,
             self._final_state.reconcile,
             AbandonedUploadCollector(store, self.pending).reconcile,
@@ -183,6 +183,13 @@ class GroupMember:
     def is_ready(self) -> bool:
         """The slowest member of a healthy group is often one round behind."""
         return self.deriver.get_derived_round() >= max(0, self.store.ledger.state.head_round - 1)
+
+    def request_repair(self, round_number: int) -> bool:
+        """Give priority to a round whose read has failed. Return whether its repair advances."""
+        if round_number not in self.store.incomplete_rounds:
+            return False
+        self._keeper.requested_rounds.add(round_number)
+        return self._lost_rounds.is_advancing(round_number)
 
     def count_incomplete_rounds(self) -> int:
         """Return 0 only if this disk alone holds every round, and can replay any rollback.

@@ -208,9 +208,14 @@ class Aggregator:
             except StorageError as error:
                 # The message names local paths, so it stays out of the reply.
                 logger.debug("%s failed: %s", endpoint.name, error)
+                is_repairing = False
+                if isinstance(request, stripes.ObjectRead | stripes.UpdatesRead):
+                    member = self._get_member(request.stripe_index)
+                    is_repairing = member.request_repair(request.round_number)
                 raise UnavailableError(
                     "this aggregator's copy is missing or damaged, and awaits repair",
                     retry_after_ms=retry_ms,
+                    is_repairing=is_repairing,
                 ) from error
 
         payload_sizes = [member.stripe.payload_bytes for member in self.members.values()]

@@ -6,11 +6,12 @@ round of which the archive has lost a block thus returns to the disk, and is arc
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from heapq import nsmallest
 
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -54,6 +55,8 @@ from roundledger.storage.disk import DamagedRecordError, MissingFileError
 MAX_OVERHEAD_PERCENT = 10
 # Copying a small round is a chain of round trips and syncs, which these rounds overlap.
 MAX_CONCURRENT_ROUNDS = 8
+# Fewer failures to copy a round are normal while a member restarts.
+MIN_ATTEMPT_COUNT = 3
 
 
 class HistoryKeeper:
@@ -84,6 +87,10 @@ class HistoryKeeper:
         self._underived_rounds: set[int] = set()
         # By failed round: the objects in its upload segment when its latest attempt began.
         self._object_counts: dict[int, int] = {}
+        # The incomplete rounds that somebody has tried to read.
+        self.requested_rounds: set[int] = set()
+        # When a failed round was last completed, or came closer to its re-execution.
+        self.progress_ms = -math.inf
 
     async def recover(self) -> None:
         store, history = self._store, self._store.history
@@ -132,7 +139,7 @@ class HistoryKeeper:
             )
 
     def _select_batch(self) -> list[int]:
-        """Prefer the rounds that a replay needs, then re-executed, new and failed ones."""
+        """Prefer the rounds that a replay needs, then re-executed, read, new and failed ones."""
         store, final_round = self._store, self._store.ledger.require_final_round()
         store.incomplete_rounds.update(
             range(self.listed_round + 1, final_round + 1),
@@ -140,8 +147,9 @@ class HistoryKeeper:
         )
         self.listed_round = final_round
         derived_round = self._get_derived_round()
+        local_rounds = set(store.rounds.list_rounds())
 
-        def rank_round(number: int) -> tuple[int, int, bool, int]:
+        def rank_round(number: int) -> tuple[int, int, bool, bool, int]:
             is_derived = number <= derived_round
             is_urgent = number == derived_round + 1 or (
                 is_derived and number in self._underived_rounds
@@ -149,10 +157,18 @@ class HistoryKeeper:
             attempt_ms = 0 if is_urgent else self._retries.get_attempt_ms(number)
             if not is_urgent and self._has_new_objects(number):
                 attempt_ms = -2  # Ahead of the rounds without an attempt.
-            return not is_urgent, attempt_ms, is_derived, abs(number - derived_round)
+            is_requested = number in self.requested_rounds and is_derived and not is_urgent
+            if is_requested and self._lacks_attempts(number):
+                attempt_ms = min(attempt_ms, -1)
+            is_deferred = is_derived and not (is_urgent or is_requested or number in local_rounds)
+            return not is_urgent, attempt_ms, is_derived, is_deferred, abs(number - derived_round)
 
         due_rounds = filter(self._retries.is_due, store.incomplete_rounds)
         return nsmallest(self._batch_size, due_rounds, key=rank_round)
+
+    def _lacks_attempts(self, round_number: int) -> bool:
+        failure = self.failures.get(round_number)
+        return failure is None or failure.attempt_count < MIN_ATTEMPT_COUNT
 
     def _has_new_objects(self, round_number: int) -> bool:
         count = self._object_counts.get(round_number)
@@ -169,6 +185,8 @@ class HistoryKeeper:
             store.ledger.forget_round(round_number)
             if not isinstance(error, LostUpdatesError):
                 store.sum_only_rounds.discard(round_number)
+            elif self._lacks_attempts(round_number):
+                self.progress_ms = get_monotonic_ms()
             # Such a round only awaits the return of an old disk.
             is_irreparable = round_number in store.irreparable_rounds
             min_delay_ms = store.stripe.settings.scrub_interval_ms if is_irreparable else 0
@@ -176,7 +194,10 @@ class HistoryKeeper:
             if not is_derived:
                 self._underived_rounds.add(round_number)
         else:
-            self.failures.pop(round_number, None)
+            failure = self.failures.pop(round_number, None)
+            if failure and isinstance(failure.error, LostUpdatesError):
+                self.progress_ms = get_monotonic_ms()
+            self.requested_rounds.discard(round_number)
             del self._object_counts[round_number]
             store.incomplete_rounds.discard(round_number)
             store.irreparable_rounds.discard(round_number)

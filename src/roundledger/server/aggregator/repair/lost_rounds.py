@@ -1,7 +1,9 @@
 """Recomputes the parts of final rounds that neither the group nor the archive has."""
 
+import math
 from contextlib import suppress
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.errors import VerificationError
@@ -10,7 +12,7 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.backups import ensure_backup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, collect_sum
-from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.final_rounds import MIN_ATTEMPT_COUNT, HistoryKeeper
 from roundledger.server.aggregator.repair.pruned_sums import find_sum
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
@@ -20,8 +22,8 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
 
-# Fewer failures to copy a round are normal while a member restarts.
-MIN_ATTEMPT_COUNT = 3
+# A repair counts as advancing for this long after a step.
+PROGRESS_TIMEOUT_MS = 10_000
 
 
 class LostRoundRepairer:
@@ -44,22 +46,45 @@ class LostRoundRepairer:
         self._problems = problems
         # By round number: the keeper's failure at which only fakes were missing, and the message.
         self._lost_fakes: dict[int, tuple[ItemFailure, str]] = {}
+        # The round that a referee is re-executing, and those whose latest recomputation has failed.
+        self._active_round: int | None = None
+        self._failed_rounds: set[int] = set()
+        # When a recomputation last stored an object or identified a fake.
+        self._progress_ms = -math.inf
+
+    def is_advancing(self, number: int) -> bool:
+        """Other rounds' steps count, because this one awaits its turn. Repeated failures do not."""
+        progress_ms = self._progress_ms
+        if number not in self._failed_rounds:
+            if self._active_round and self._active_round not in self._failed_rounds:
+                return True  # One re-execution can take minutes.
+            progress_ms = max(progress_ms, self._keeper.progress_ms)
+        return get_monotonic_ms() - progress_ms < PROGRESS_TIMEOUT_MS
 
     async def reconcile(self) -> None:
         next_round, errors = self._deriver.get_derived_round() + 1, {}
         failures = sorted(self._keeper.failures.items())
         for number in self._lost_fakes.keys() - self._keeper.failures.keys():
             del self._lost_fakes[number]
+        self._failed_rounds.intersection_update(self._keeper.failures)
         for number, failure in failures:
             if number in self._lost_fakes and self._lost_fakes[number][0] is failure:
                 continue
             # A re-execution needs the weights of the round before.
             is_due = failure.attempt_count >= MIN_ATTEMPT_COUNT and number < next_round
+            if not ((is_due and self._may_start(number)) or number == next_round):
+                continue
+            result_count = self._count_results(number)
             try:
-                if (is_due and self._may_start(number)) or number == next_round:
-                    await self._recompute_round(number, failure)
+                await self._recompute_round(number, failure)
+                self._failed_rounds.discard(number)
             except RECOVERABLE_ERRORS as error:
                 errors[number] = str(error)
+                self._failed_rounds.add(number)
+            self._active_round = None
+            if self._count_results(number) > result_count:
+                self._progress_ms = get_monotonic_ms()
+                self._failed_rounds.discard(number)
         subject = self._store.stripe.directory
         messages = errors | {number: item[1] for number, item in self._lost_fakes.items()}
         if lasting := [
@@ -77,6 +102,9 @@ class LostRoundRepairer:
             self._problems.clear_problem("final_round_incomplete", subject=subject)
         if errors:
             raise UnavailableError(f"round {min(errors)}: {errors[min(errors)]}")
+
+    def _count_results(self, number: int) -> int:
+        return len(self._store.rounds.list_digests(number)) + len(self._restorer.final_fakes)
 
     def _may_start(self, number: int) -> bool:
         """A repair stores its round twice, so too many at once would leave no space to end one."""
@@ -135,6 +163,7 @@ class LostRoundRepairer:
             return
         if reproducible:
             stripe_weights = await store.ledger.fetch_base_weights(content)
+            self._active_round = number
             await self._restorer.reexecute_share(missing, stripe_weights)
             return
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):

@@ -113,7 +113,7 @@ class DownloadHandler:
                 async with self._update_permits:
                     return await store.backups.read_range(commit, start, stop)
             if number in store.incomplete_rounds:
-                raise UnavailableError(f"round {number} awaits repair")
+                raise DamagedRecordError(f"round {number} awaits repair")
             raise NotFoundError(f"no sum has replaced the updates of round {number}")
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         async with self._update_permits:
