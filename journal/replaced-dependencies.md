@@ -31,9 +31,7 @@ Installing the same release again, upgrading a package from which nothing more i
 computation about 1 ms. A late import of PyTorch took 5.9 s instead of 4.3 s, in one measurement on a busy machine. The process cannot tell which modules a plug-in
 uses, so any replaced third-party module makes a script's next `join_run` raise, and any late import of a changed one stops the signing.
 
-**Open.** Native code opens files without an audit event. The plug-in's own installed files are therefore checked after every computation, but a dependency's file,
-or one of an editable installation, that only native code reads is missed. Only the second option above would see it.
-`test_changed_file_that_native_code_reads_is_noticed[toy_library]` is expected to fail. A module that was imported and replaced before `import roundledger`
+Reads without an audit event have [their own entry](unobserved-file-reads.md). A module that was imported and replaced before `import roundledger`
 is like any dependency that differs from the start.
 
 **Tests.** `tests/integration/test_plugin_installations.py`, of which 22 cases failed before, two with a conviction, and the two tests of `test_plugins.py` that were expected to fail.
@@ -58,11 +56,5 @@ still waits after such an upgrade, until a restart. The test is `test_referee_te
 
 It also had volunteers convicted whose dependency looked for a removed file without opening it. A failed import of a submodule now counts as an attempt to open it.
 
-**Open.** A search with `os.path.exists` or a directory listing is missed, and no fix was built. `stat` raises no audit event. Counting every file that any imported package
-has lost would stop volunteers and referees after unrelated upgrades, as above. `test_search_for_a_removed_file_gives_no_result[stat]` is expected to fail.
-
 The same test uninstalled an optional dependency under a referee, whose workers then differed, so that a fake was struck as varying. A removed module that a `RECORD` listed
 now counts as replaced: `test_imported_module_that_was_uninstalled_is_outdated`.
-
-**Open.** A plug-in that reads a file while the same release is being installed again signs nothing until a restart. Before the fix for removed files it continued, but a
-default for such a file convicted it, which is worse. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail.

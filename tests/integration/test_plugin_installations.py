@@ -26,7 +26,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.server.referee.confirmer import ProcessConfirmer
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.storage import load_monitor
+from roundledger.storage import imported_files, load_monitor
 from roundledger.storage.installed_programs import (
     ReleaseGuard,
     find_outdated_import,
@@ -61,6 +61,10 @@ LOADERS = {
 def forget_modules():
     for name in [name for name in sys.modules if name.startswith("toy")]:
         del sys.modules[name]
+    for name in [name for name in imported_files._imported_files if name.startswith("toy")]:
+        del imported_files._imported_files[name]
+    imported_files._searches.clear()
+    imported_files.import_times.clear()
     load_monitor._monitors.clear()
     importlib.invalidate_caches()
 
@@ -183,20 +187,18 @@ def test_changed_extension_module_is_noticed(tmp_path, install_package):
 
 
 @pytest.mark.parametrize(
-    "package_name",
-    [
-        "toy",
-        pytest.param(
-            "toy_library",
-            marks=pytest.mark.xfail(strict=True, reason="native code raises no audit event"),
-        ),
-    ],
+    ("package_name", "has_record"), [("toy", True), ("toy_library", True), ("toy", False)]
 )
-def test_changed_file_that_native_code_reads_is_noticed(tmp_path, install_package, package_name):
+def test_changed_file_that_native_code_reads_is_noticed(
+    tmp_path, install_package, package_name, has_record
+):
     path = tmp_path / "site" / package_name / "offset.safetensors"
-    site = install_package(f"__import__('safetensors').numpy.load_file('{path}')['offset'][0]")
+    site = install_package(
+        f"__import__('safetensors').numpy.load_file('{path}')['offset'][0]", has_record
+    )
     safetensors.numpy.save_file({"offset": np.array([100])}, path)
-    write_record(site)
+    if has_record:
+        write_record(site)
     compute_slot = start_guarded_program(tmp_path)
     safetensors.numpy.save_file({"offset": np.array([200])}, path)
     with pytest.raises(VerificationError, match=r"offset\.safetensors has changed"):
@@ -235,10 +237,7 @@ def test_default_for_a_removed_file_gives_no_result(tmp_path, install_package, f
     "source",
     [
         "try: from toy_library.lazy import OFFSET\nexcept ImportError: OFFSET = 200",
-        pytest.param(
-            "import os; OFFSET = 100 if os.path.exists('{path}') else 200",
-            marks=pytest.mark.xfail(strict=True, reason="stat raises no audit event"),
-        ),
+        "import os; OFFSET = 100 if os.path.exists('{path}') else 200",
     ],
     ids=["import", "stat"],
 )
@@ -252,7 +251,6 @@ def test_search_for_a_removed_file_gives_no_result(tmp_path, install_package, so
         compute_slot()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sys.path is not watched")
 def test_search_for_a_removed_top_level_module_gives_no_result(tmp_path, install_package):
     site = install_package(LOADERS["toy/lazy.py"])
     source = "try: from toy_module import OFFSET\nexcept ImportError: OFFSET = 200"
@@ -303,6 +301,7 @@ def test_partly_written_file_stops_the_signing_only_until_it_is_complete(tmp_pat
             NoResultError,
             "not deterministic",
         ),
+        ("100 // (round_number != 77)", NoResultError, "ZeroDivisionError"),
     ],
 )
 def test_referee_tells_a_varying_slot_from_workers_that_load_other_files(
@@ -335,7 +334,7 @@ def test_change_of_a_file_that_is_not_loaded_again_stops_nothing(tmp_path, insta
     importlib.import_module("toy_module")
     compute_slot = start_guarded_program(tmp_path)
     expected = compute_slot()
-    for name in ("toy_module.py", "toy_library/lazy.py", "toy/offset.txt", "toy/notes.md"):
+    for name in ("toy_module.py", "toy_library/lazy.py", "toy/notes.md"):
         write_offset(site / name, 200)
     assert compute_slot() == expected
 

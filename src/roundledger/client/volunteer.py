@@ -27,6 +27,7 @@ from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.key_generations import synchronize_generations
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
+from roundledger.client.reinstallation import restart_when_restored, verify_restart
 from roundledger.client.runner import ProgramRunner
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.state_directory import (
@@ -116,7 +117,8 @@ async def join_run(
 
     A plug-in needs a `PYTHONHASHSEED` of 1 to 8. Without one, this raises `ConfigurationError` or,
     with `may_restart_process`, starts the process's command again. It then also does so, instead
-    of raising `VerificationError`, if an imported module has been replaced.
+    of raising `VerificationError`, if an imported module has been replaced, and while the block
+    runs, once the plug-in's files have been replaced and are the original ones again.
 
     It joins the last successor that the volunteer has followed, unless `run_id` names another of
     its runs. If the owner replaces that successor, the block ends with `SuccessorReplacedError`.
@@ -149,7 +151,9 @@ async def join_run(
                     f"{program_name!r} may depend on it; start it again"
                 )
             try:
-                resources = await _prepare_resources(run, node_urls, limits, device)
+                async with verify_restart(on_event):
+                    resources = await _prepare_resources(run, node_urls, limits, device)
+                    guard = await asyncio.to_thread(create_release_guard, program_name)
                 break
             except (ConfigurationError, VerificationError):
                 # A hand-over is how a run changes its program, and this may be the next release.
@@ -169,8 +173,8 @@ async def join_run(
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
         )
-        if guard := await asyncio.to_thread(create_release_guard, program_name):
-            engine.verify_environment = guard.verify_unchanged
+        if guard:
+            engine.verify_environment = guard.verify_never_changed
         transport = HttpTransport(
             {},
             invitation.trust,
@@ -205,6 +209,8 @@ async def join_run(
             scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
             scope.create_task(url_follower.run())
             scope.create_task(watcher.run())
+            if guard and may_restart_process:
+                scope.create_task(restart_when_restored(guard.read_restored_state))
             participant = Participant(
                 resources,
                 build_enrollment(run, invitation.invite, invite_key, signing_key),

@@ -5,10 +5,11 @@
 
 import os
 import sys
-from collections.abc import Sequence
+import time
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
-from types import ModuleType
+from types import FrameType, ModuleType
 
 # The inode, size and modification time. A new hard link, as uv makes them, changes none of these.
 FileIdentity = tuple[int, int, int]
@@ -17,6 +18,10 @@ FileIdentity = tuple[int, int, int]
 MISSING_MODULE_EVENT = "roundledger.missing_module"
 
 _imported_files: dict[str, tuple[str, FileIdentity]] = {}
+# Pairs of top packages, of which the first was on the call stack in a search for the second.
+_searches: set[tuple[str, str]] = set()
+# By top package: the time of its import, in nanoseconds.
+import_times: dict[str, int] = {}
 
 
 def read_identity(path: str | os.PathLike[str]) -> FileIdentity:
@@ -35,6 +40,8 @@ class _ImportRecorder:
     def find_spec(
         self, fullname: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
+        if path is None and is_third_party(fullname):
+            _record_search(fullname, sys._getframe(1))
         for finder in sys.meta_path[sys.meta_path.index(self) + 1 :]:
             if hasattr(finder, "find_spec") and (spec := finder.find_spec(fullname, path, target)):
                 if fullname not in sys.modules:  # After a reload, objects of the old file remain.
@@ -43,6 +50,26 @@ class _ImportRecorder:
         for directory in path or ():
             sys.audit(MISSING_MODULE_EVENT, f"{directory}/{fullname.rpartition('.')[2]}")
         return None
+
+
+def _record_search(package_name: str, frame: FrameType | None) -> None:
+    if package_name not in sys.modules:
+        import_times[package_name] = time.time_ns()
+    while frame:
+        caller_name = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if caller_name == "roundledger":
+            return
+        _searches.add((caller_name, package_name))
+        frame = frame.f_back
+
+
+def list_searched_packages(caller_names: Collection[str]) -> set[str]:
+    """Return the top packages that the packages `caller_names` have tried to import."""
+    return {name for caller_name, name in _searches.copy() if caller_name in caller_names}
+
+
+def get_imported_path(module_name: str) -> str | None:
+    return _imported_files[module_name][0] if module_name in _imported_files else None
 
 
 def _record_file(module_name: str, spec: object) -> None:

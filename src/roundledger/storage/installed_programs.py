@@ -15,6 +15,7 @@ from types import ModuleType
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.errors import VerificationError
+from roundledger.storage.dependency_monitor import DependencyMonitor, InstallationState
 from roundledger.storage.imported_files import list_replaced_modules
 from roundledger.storage.load_monitor import LoadMonitor, find_outdated_file
 from roundledger.training.program import Program
@@ -76,6 +77,8 @@ class ReleaseGuard:
             self._expected_files = self._read_files()
             self._has_changed = has_release_changed(program_name)
             self._monitor = LoadMonitor(self._package_names)
+            name = self._distribution and self._distribution.metadata.json.get("name")
+            self._dependencies = DependencyMonitor(self._monitor, self._package_names, str(name))
 
     def verify_unchanged(self) -> None:
         """After one change this always raises, because the process keeps what it has loaded.
@@ -86,6 +89,7 @@ class ReleaseGuard:
         with suppress(KeyError):  # Two threads may delete the same entry.
             invalidate_caches()  # Python would remember a directory that was missing meanwhile.
         with _convert_read_errors(name):
+            changed_path = self._dependencies.find_changed_file()
             files = {} if self._has_changed else self._read_files()
             if self._has_changed or not files.items() <= self._expected_files.items():
                 self._has_changed = True
@@ -95,11 +99,32 @@ class ReleaseGuard:
                 )
             if missing_names := self._expected_files.keys() - files.keys():
                 raise FileNotFoundError(f"{min(missing_names)} is missing")
-            if path := self._monitor.find_changed_file():
+            if path := self._monitor.find_changed_file() or changed_path:
                 raise VerificationError(
                     f"{path} has changed since the self-test of program {name!r}, so no result is "
                     "signed; wait for the hand-over, or restore that file and start again"
                 )
+
+    def verify_never_changed(self) -> None:
+        """Also raise after a change that has ended. A referee's workers make this unnecessary."""
+        self.verify_unchanged()
+        if path := self._monitor.get_suspect_file():
+            raise VerificationError(
+                f"{path} was replaced while this process ran, and program {self._program_name!r} "
+                "may have read it meanwhile, so no result is signed before a restart"
+            )
+
+    def read_restored_state(self) -> InstallationState | None:
+        """Return None unless a restart is needed and safe."""
+        with suppress(OSError, VerificationError):
+            if (
+                (self._has_changed or self._monitor.get_suspect_file())
+                and self._read_files() == self._expected_files
+                and not self._dependencies.find_changed_file()
+                and self._monitor.are_loaded_files_restored()
+            ):
+                return self._dependencies.read_restored_state()
+        return None
 
     def _read_files(self) -> dict[str, bytes]:
         metadata = self._distribution and self._distribution.read_text("METADATA")

@@ -1,20 +1,16 @@
 """Detects that a running plug-in loads a file which has changed since its self-test.
 
-An audit hook checks each module, shared library and data file as the process loads it. A change of
-any other file cannot reach a result. See journal/replaced-dependencies.md.
+An audit hook checks each module, shared library and data file as the process loads it.
+See journal/replaced-dependencies.md.
 """
 
-import csv
-import hashlib
 import os
 import sys
 import time
-from base64 import urlsafe_b64encode
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cache
 from importlib.machinery import all_suffixes
-from importlib.metadata import distributions
 from importlib.util import source_from_cache
 from inspect import getmodulename
 from itertools import chain, product
@@ -29,6 +25,12 @@ from roundledger.storage.imported_files import (
     list_replaced_modules,
     read_identity,
 )
+from roundledger.storage.installed_files import (
+    CACHE_DIRECTORY_NAME,
+    hash_file,
+    normalize_path,
+    read_recorded_digests,
+)
 
 # The index of the path among the arguments of each audit event. `import` has one for extensions.
 _PATH_INDEXES = {
@@ -39,7 +41,6 @@ _PATH_INDEXES = {
     MISSING_MODULE_EVENT: 0,
 }
 _MODULE_SUFFIXES = (*all_suffixes(), "/__init__.py")
-_CACHE_DIRECTORY_NAME = "__pycache__"
 # Linux stamps files with this clock, which is up to one tick behind `time.time_ns`.
 _CLOCK_REALTIME_COARSE = 5
 
@@ -57,21 +58,23 @@ class LoadMonitor:
             if sys.platform == "linux"
             else time.time_ns()
         )
-        self._search_paths = set(map(_normalize_path, sys.path))
+        self._search_paths = set(map(normalize_path, sys.path))
         self._module_names = set(sys.modules)
-        self._recorded_digests = _read_recorded_digests()
-        self._own_digests = {path: _hash_file(path) for path in _iterate_files(package_names)}
+        self.recorded_digests = read_recorded_digests()
+        self.own_digests = {path: hash_file(path) for path in _iterate_files(package_names)}
         self._installed_sizes = {
             path: path.stat().st_size
-            for path in self._own_digests
-            if str(path) in self._recorded_digests
+            for path in self.own_digests
+            if str(path) in self.recorded_digests
         }
         self._verified_identities: dict[Path, object] = {}
         self._loaded_paths: set[Path] = set()
-        self._written_paths: set[Path] = set()
+        self.written_paths: set[Path] = set()
         # A file can change between the hook's check and the read, so each is checked once more.
         self._pending_paths: set[Path] = set()
         self._changed_path: Path | None = None
+        # Set by `DependencyMonitor`: the process may have read this file while it differed.
+        self.replaced_path: Path | None = None
         _monitors.update({name: (sys.modules[name], self) for name in package_names})
         _install_hook()
 
@@ -94,14 +97,23 @@ class LoadMonitor:
         is_short = path.stat().st_size < self._installed_sizes[path]
         if not is_short and read_identity(path) == earlier_identity:
             return False
-        return _read_recorded_digests().get(str(path)) in (None, self._own_digests[path])
+        return read_recorded_digests().get(str(path)) in (None, self.own_digests[path])
 
     def find_outdated_file(self, module_paths: Collection[Path]) -> Path | None:
         """Also return a file that changed after the process had loaded it."""
-        paths = (*module_paths, *self._own_digests, *self._loaded_paths)
+        paths = (*module_paths, *self.own_digests, *self._loaded_paths)
         outdated_paths = (path for path in paths if self._has_changed(path))
         removed_paths = filter(self._was_removed, module_paths)
-        return self.find_changed_file() or next(chain(outdated_paths, removed_paths), None)
+        candidates = chain(outdated_paths, removed_paths)
+        return self.find_changed_file() or next(candidates, self.replaced_path)
+
+    def get_suspect_file(self) -> Path | None:
+        """Return a file of which this process may hold another version, or a default."""
+        return self._changed_path or self.replaced_path
+
+    def are_loaded_files_restored(self) -> bool:
+        module_paths = map(normalize_path, list_replaced_modules().values())
+        return not any(map(self._has_changed, (*module_paths, *self._loaded_paths)))
 
     def observe_access(self, path: Path, caller_names: set[str], is_write: bool) -> None:
         is_import = "importlib._bootstrap" in caller_names
@@ -110,7 +122,7 @@ class LoadMonitor:
         if not ((is_import or is_training or is_plugin) and self._find_module_file(path)):
             return
         if is_write:
-            self._written_paths.add(path)
+            self.written_paths.add(path)
             return
         self._loaded_paths.add(path)
         self._pending_paths.add(path)
@@ -122,14 +134,14 @@ class LoadMonitor:
 
     def _was_removed(self, path: Path) -> bool:
         """The reader may use a default instead, and keep it."""
-        if path in self._written_paths or path.exists():
+        if path in self.written_paths or path.exists():
             return False
-        if path in self._own_digests:
+        if path in self.own_digests:
             return path.suffix != ".py"  # `ReleaseGuard` reports those while they are missing.
-        return str(path) in self._recorded_digests and str(path) not in _read_recorded_digests()
+        return str(path) in self.recorded_digests and str(path) not in read_recorded_digests()
 
     def _has_changed(self, path: Path) -> bool:
-        if path in self._written_paths or not path.is_file():
+        if path in self.written_paths or not path.is_file():
             return False
         changed_ns = path.stat().st_ctime_ns
         if self._verified_identities.get(path) == (identity := (read_identity(path), changed_ns)):
@@ -140,16 +152,16 @@ class LoadMonitor:
         return False
 
     def _differs_from_start(self, path: Path, changed_ns: int) -> bool:
-        if path in self._own_digests:
-            return _hash_file(path) != self._own_digests[path]
-        recorded_digest = self._recorded_digests.get(str(path))
-        if recorded_digest and _hash_file(path) == recorded_digest:
+        if path in self.own_digests:
+            return hash_file(path) != self.own_digests[path]
+        recorded_digest = self.recorded_digests.get(str(path))
+        if recorded_digest and hash_file(path) == recorded_digest:
             return False
-        if _read_recorded_digests().get(str(path)) != recorded_digest:
+        if read_recorded_digests().get(str(path)) != recorded_digest:
             return True
         module_file = self._find_module_file(path) or path
-        has_file_list = str(module_file) in self._recorded_digests or (
-            module_file in self._own_digests and module_file.stem == "__init__"
+        has_file_list = str(module_file) in self.recorded_digests or (
+            module_file in self.own_digests and module_file.stem == "__init__"
         )
         # A file that no installer lists, in a package whose files are all known, is a cache.
         is_generated = has_file_list and not recorded_digest
@@ -159,16 +171,16 @@ class LoadMonitor:
         """Return the file of the imported package or module that `path` belongs to, if any."""
         for directory in reversed(path.parents):
             if directory in _list_directories(directory.name):
-                is_installed = self._is_installed(directory.name, directory.parent)
+                is_installed = self.is_installed(directory.name, directory.parent)
                 return directory / "__init__.py" if is_installed else None
-        if str(path) in self._recorded_digests:
+        if str(path) in self.recorded_digests:
             return None if path.parent.suffix == ".dist-info" else path
         if module_name := getmodulename(path):
-            return path if self._is_installed(module_name, path.parent) else None
+            return path if self.is_installed(module_name, path.parent) else None
         module_files = filter(None, map(_get_module_file, self._package_names))
         return next((item for item in module_files if item.parent == path.parent), None)
 
-    def _is_installed(self, module_name: str, directory: Path) -> bool:
+    def is_installed(self, module_name: str, directory: Path) -> bool:
         """A compiler such as Triton imports the modules that it generates from elsewhere."""
         was_importable = directory in self._search_paths or module_name in self._module_names
         return was_importable and is_third_party(module_name)
@@ -179,8 +191,8 @@ def find_outdated_file(package_name: str) -> Path | None:
     module, monitor = _monitors.get(package_name, (None, None))
     if monitor and module is sys.modules.get(package_name):
         paths = list_replaced_modules(includes_missing=True).values()
-        return monitor.find_outdated_file(list(map(_normalize_path, paths)))
-    return next(map(_normalize_path, list_replaced_modules().values()), None)
+        return monitor.find_outdated_file(list(map(normalize_path, paths)))
+    return next(map(normalize_path, list_replaced_modules().values()), None)
 
 
 @cache
@@ -204,8 +216,8 @@ def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
     for monitor, suffix in product(monitors, suffixes):
         # `find_changed_file` repeats a check that failed. A cache of Numba has no source.
         with suppress(OSError, ValueError):
-            path = _normalize_path(os.fsdecode(name) + suffix)
-            if path.parent.name == _CACHE_DIRECTORY_NAME or _is_prefixed_bytecode(path):
+            path = normalize_path(os.fsdecode(name) + suffix)
+            if path.parent.name == CACHE_DIRECTORY_NAME or _is_prefixed_bytecode(path):
                 path = Path(source_from_cache(path))
             monitor.observe_access(path, set(caller_names), is_write)
 
@@ -214,19 +226,13 @@ def _is_prefixed_bytecode(path: Path) -> bool:
     return bool(sys.pycache_prefix) and path.is_relative_to(str(sys.pycache_prefix))
 
 
-def _normalize_path(name: str) -> Path:
-    """Resolve only directories, because an installer may link each file to its cache."""
-    path = Path(name)
-    return path.resolve() if path.is_dir() else path.parent.resolve() / path.name
-
-
 def _list_directories(module_name: str) -> list[Path]:
-    return [_normalize_path(path) for path in getattr(sys.modules.get(module_name), "__path__", ())]
+    return [normalize_path(path) for path in getattr(sys.modules.get(module_name), "__path__", ())]
 
 
 def _get_module_file(module_name: str) -> Path | None:
     path = getattr(sys.modules.get(module_name), "__file__", None)
-    return _normalize_path(path) if path else None
+    return normalize_path(path) if path else None
 
 
 def _iterate_files(package_names: Collection[str]) -> Iterator[Path]:
@@ -234,23 +240,5 @@ def _iterate_files(package_names: Collection[str]) -> Iterator[Path]:
         paths = [path for directory in _list_directories(name) for path in directory.rglob("*")]
         for path in paths or filter(None, [_get_module_file(name)]):
             is_readable = path.is_file() and os.access(path, os.R_OK)
-            if is_readable and path.parent.name != _CACHE_DIRECTORY_NAME:
+            if is_readable and path.parent.name != CACHE_DIRECTORY_NAME:
                 yield path
-
-
-def _read_recorded_digests() -> dict[str, str]:
-    """Return the digests that installers have written to `RECORD` files, by path."""
-    digests = {}
-    for distribution in distributions():
-        directory = _normalize_path(str(distribution.locate_file("")))
-        for row in csv.reader((distribution.read_text("RECORD") or "").splitlines()):
-            if len(row) > 1 and row[1]:
-                digests[os.path.normpath(f"{directory}/{row[0]}")] = row[1]
-    return digests
-
-
-def _hash_file(path: Path) -> str:
-    """Return the digest in the notation of `RECORD`."""
-    with path.open("rb") as file:
-        digest = hashlib.file_digest(file, "sha256").digest()
-    return f"sha256={urlsafe_b64encode(digest).decode().rstrip('=')}"

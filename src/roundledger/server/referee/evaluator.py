@@ -134,7 +134,8 @@ class Evaluator:
                     await self._confirm_sources(slot, inputs[1])
                     return results
                 # No installation explains a difference between workers, which load the same files.
-                if len(set(outcomes[1:])) == 1 and (
+                differs_only_locally = len(set(outcomes[1:])) == 1 and outcomes[0] != outcomes[1]
+                if differs_only_locally and (
                     path := await asyncio.to_thread(find_outdated_import, program_name)
                 ):
                     raise ExecutionFailedError(
