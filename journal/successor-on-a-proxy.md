@@ -10,3 +10,6 @@
 The peer address would not do, because it can be private. A name for which the owner has run `amend certificate` still counts as the machine's.
 
 **Test.** `test_draft_follows_a_renamed_machine_but_no_proxy` in `tests/owner/test_successor_cluster.py`.
+
+An independent test of the operator's tools showed it behind nginx, and found that `amend keys` certified the named node for the proxy, so its own address failed verification.
+With `own_certificates`, a rotation now keeps the certified name unless the peer address has changed too (`test_rotation_certifies_a_renamed_machine_but_no_proxy`).

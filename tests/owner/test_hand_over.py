@@ -684,3 +684,30 @@ def test_an_ancestor_is_asked_although_another_run_has_one_of_its_urls(old, new,
         options += "--parent-url", urls[0], "--parent-url", urls[1]
         error = run_failing("init", old.parent / "next", *options)
     assert (ancestry.has_advisory, "poisoned" in error) == (True, True)
+
+
+def test_a_document_in_an_excluded_chunk_counts_during_the_hand_over(old, new, tmp_path):
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    (tmp_path / "text").write_text(TEXT.replace(DOCUMENT, ""))
+    wait_for_checkpoint, results = handover.Predecessor._wait_for_checkpoint, []
+
+    async def exclude_and_wait(*arguments):
+        command = "data", "exclude", old, "--bytes", "9200-9299"
+        results.append(await asyncio.to_thread(run_command, *command))
+        return await wait_for_checkpoint(*arguments)
+
+    with mock.patch.object(handover.Predecessor, "_wait_for_checkpoint", exclude_and_wait):
+        error = run_command("hand-over", old, new).stderr
+    assert ("excluded data" in error, "was handed over" in results[0].stderr) == (True, True)
+
+
+def test_orders_about_participants_say_that_they_do_not_cross_a_hand_over(old, new):
+    assert not run_command("revoke", old, 0).stderr
+    run_json("hand-over", old, new)
+    assert "there too" in run_command("revoke", old, 0).stderr
+    assert "new invite" in run_command("reinstate", old, 0).stderr
+    with start_cluster(new):
+        assert "new invite" in run_command("reinstate", new, 0).stderr
+        (index,) = run_json("invite", new)["participant_indexes"]
+        for command in ("revoke", "reinstate"):
+            assert not run_command(command, new, index).stderr

@@ -3,7 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.credentials import reissue_server_identity
+from roundledger.owner.credentials import (
+    read_certified_host,
+    reissue_server_identity,
+    rotate_node_keys,
+)
 from roundledger.owner.handover import build_successor_settings
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.successor_cluster import apply_deployment
@@ -56,3 +60,13 @@ def test_draft_follows_a_renamed_machine_but_no_proxy(tmp_path, change):
     cluster = apply_deployment(build_successor_settings(owner), owner.directory, []).cluster
     expected = ("a.invalid" if change == "proxy" else "other.invalid", *MACHINES[1:])
     assert (cluster.machines, cluster.referee_machines) == (expected, ())
+
+
+@pytest.mark.parametrize("is_proxy", [True, False])
+def test_rotation_certifies_a_renamed_machine_but_no_proxy(tmp_path, is_proxy):
+    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=True)
+    for path in (owner.directory.urls_path, *(() if is_proxy else tmp_path.rglob("node.toml"))):
+        path.write_text(path.read_text().replace("a.invalid", "other.invalid"))
+    rotate_node_keys(owner, "aggregator-0")
+    expected = "a.invalid" if is_proxy else "other.invalid"
+    assert read_certified_host(owner.directory, "aggregator-0") == expected

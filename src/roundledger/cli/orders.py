@@ -348,27 +348,45 @@ def _submit_and_report(
         as_json=as_json,
     )
     record_membership(directory, actions)
-    if exclusions:
-        _report_successor(directory)
-        if parent := directory.read_run().manifest.parent:
-            print_notes(
-                f"This run continues run {parent.run_id.hex()}. If that run or an earlier one has "
-                "the data, its servers publish it until you take it down there too."
-            )
+    for action in actions:
+        report_other_runs(directory, action)
 
 
-def _report_successor(directory: RunDirectory) -> None:
-    """Asked after an exclusion, so that either it or a concurrent `hand-over` sees the other."""
+def report_other_runs(directory: RunDirectory, action: Action) -> None:
+    """Call it after the order, so that either it or a concurrent `hand-over` sees the other."""
     from roundledger.owner.orders import fetch_orders
-    from roundledger.protocol.orders import HandOver
+    from roundledger.protocol.orders import ExcludeData, HandOver, Pardon, Reinstate, Revoke
     from roundledger.protocol.replies import RequestError
 
+    match action:
+        case ExcludeData():
+            advice = "exclude the data there too"
+        case Revoke():
+            advice = "revoke the participants there too"
+        case Reinstate() | Pardon():
+            advice = "a participant that it has not inherited needs a new invite"
+        case _:
+            return
+    parent = directory.read_run().manifest.parent
+    if parent and isinstance(action, ExcludeData):
+        print_notes(
+            f"This run continues run {parent.run_id.hex()}. If that run or an earlier one has "
+            "the data, its servers publish it until you take it down there too."
+        )
     try:
         orders = query_cluster(
             directory, lambda session: fetch_orders(session, directory.read_run())
         )
     except RequestError as error:
-        print_notes(f"If the run has a successor, exclude the data there too. Not checked: {error}")
+        print_notes(f"If the run has a successor, {advice}. Not checked: {error}")
         return
-    if any(isinstance(order.body.action, HandOver) for order in orders):
-        print_notes("The run was handed over. If its successor exists, exclude the data there too.")
+    applied = [order.body.action for order in orders]
+    if any(isinstance(item, HandOver) for item in applied):
+        print_notes(f"The run was handed over. If its successor exists, {advice}.")
+    if parent and isinstance(action, Reinstate):
+        revoked = (item.participant_indexes for item in applied if isinstance(item, Revoke))
+        if indexes := set(action.participant_indexes).difference(*revoked):
+            print_notes(
+                f"This run has never revoked participant {min(indexes)}. "
+                "A key that an earlier run revoked needs a new invite."
+            )

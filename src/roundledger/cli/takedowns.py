@@ -17,6 +17,7 @@ from roundledger.cli.orders import (
     issue_order,
     print_notes,
     query_cluster,
+    report_other_runs,
 )
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
@@ -107,6 +108,7 @@ def exclude_data(
         if not (new_ranges or output):
             save_applied_ranges(owner.directory.owner_path, ranges)
             print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
+            report_other_runs(owner.directory, action)
             return
         action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])
     try:

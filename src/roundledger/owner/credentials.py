@@ -18,6 +18,7 @@ from roundledger.network.certificates import (
     decode_server_host,
     encode_peer_key,
 )
+from roundledger.network.tls import parse_address
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import normalize_host
 from roundledger.owner.signing import Owner, generate_seed
@@ -69,6 +70,15 @@ def _read_host(directory: RunDirectory, node_name: str) -> str:
     return normalize_host(urlsplit(urls[node_name]).hostname or "")
 
 
+def _is_proxy(directory: RunDirectory, node_name: str, host: str) -> bool:
+    """A proxy has its own certificate, and a renamed machine a new peer address."""
+    with suppress(RoundledgerError):
+        peers = directory.get_node_directory(node_name).read_config().addresses.peers.values()
+        is_peer = any(parse_address(peer)[0] == host for peer in peers)
+        return directory.read_urls().own_certificates and not is_peer
+    return False
+
+
 def reissue_server_identity(owner: Owner, node_name: str) -> None:
     """Certify `node_name` for the host that urls.toml names now."""
     directory = owner.directory
@@ -91,7 +101,8 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     hosts = _read_certified_hosts(directory)
     # A removed referee has no URL, but its certificate is still valid for its machine.
     if node_name in directory.read_urls().urls or node_name not in certificates:
-        hosts[node_name] = _read_host(directory, node_name)
+        host = _read_host(directory, node_name)
+        hosts[node_name] = hosts[node_name] if _is_proxy(directory, node_name, host) else host
     # A restored directory lacks the latest generation, and another computer has only its clock.
     latest = max(read_key_generation(directory), owner.read_saved_number("key-generation"))
     generation = max(latest + 1, time.time_ns() // 1_000_000)

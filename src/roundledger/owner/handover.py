@@ -53,6 +53,7 @@ from roundledger.protocol.orders import ExcludeData, HandOver, Order
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
+from roundledger.protocol.takedowns import merge_ranges
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
 from roundledger.training.dataset import Dataset, PartialDataset
@@ -205,10 +206,11 @@ class Predecessor:
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
             successor.checked_exclusions.update(exclusions)
-        # Also the documents that `data exclude` recorded without finding them, and lost orders.
+        # Also the documents that `data exclude` recorded without a new order, and lost orders.
+        ranges = merge_ranges(item for action in exclusions for item in action.ranges)
         saved.update(
             iterate_document_fingerprints(
-                owner_path, (), PartialDataset(run.manifest.recipe.dataset)
+                owner_path, ranges, PartialDataset(run.manifest.recipe.dataset)
             )
         )
         if ancestry:  # Only the run that excluded a chunk can show that it is shared text.
@@ -220,7 +222,6 @@ class Predecessor:
             with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
                 await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
-        ranges = [item for action in exclusions for item in action.ranges]
         for path in read_unlisted_fingerprints(owner_path, ranges) if ancestry else ():
             self.report_progress(describe_unlisted_record(path))
         return orders
