@@ -309,3 +309,28 @@ def test_two_of_three_replicas_continue_after_one_of_them_restarts():
             await cluster.commit(b"x")
 
     cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_leader_with_a_broken_connection_hands_over_once(replica_count):
+    cluster = Cluster(replica_count)
+
+    async def run_scenario():
+        leader, follower, *_ = await cluster.wait_until_settled()
+        cluster.network.partition([leader.name], [follower.name])
+        await commit_for(cluster, 20)
+        term = (await cluster.wait_for_leader()).log.term
+        await commit_for(cluster, 30)
+        assert all(replica.is_serving() for replica in cluster.replicas)
+        assert (await cluster.wait_for_leader()).log.term == term
+
+    cluster.loop.run(run_scenario())
+
+
+@simulate(3)
+async def test_replica_that_reaches_nobody_causes_no_handover(cluster):
+    leader, follower, _ = await cluster.wait_until_settled()
+    term = leader.log.term
+    cluster.isolate(follower)
+    await commit_for(cluster, 25)
+    assert leader.log.is_leader and leader.log.term == term

@@ -7,18 +7,7 @@ import pytest
 from tests.client.scenarios import create_cluster
 
 
-@pytest.mark.parametrize(
-    "is_follower_cut_off",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it reaches only one serving replica"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_follower_cut_off", [False, True])
 def test_aggregator_that_cannot_reach_the_leader_starts(is_follower_cut_off):
     cluster = create_cluster(start_host_count=1)
 

@@ -69,6 +69,11 @@ class LatencyReply(CheckedMessage, frozen=True):
     quorum_latency_ms: Unsigned
 
 
+class ConnectionsReply(CheckedMessage, frozen=True):
+    # The peers that the replica can call directly, and that can call it.
+    peer_count: Unsigned
+
+
 class TakeOverRequest(CheckedMessage, frozen=True):
     term: Unsigned
     # How long the successor leads before it may hand over in turn.
@@ -98,6 +103,9 @@ DESCRIBE_LOG = define_replica_endpoint(
 PING = define_replica_endpoint("log.ping", Empty, Empty, "Answer at once.")
 MEASURE_LATENCY = define_replica_endpoint(
     "log.measure_latency", Empty, LatencyReply, "Measure the round trip to a majority."
+)
+COUNT_CONNECTIONS = define_replica_endpoint(
+    "log.count_connections", Empty, ConnectionsReply, "Test the direct calls to and from each peer."
 )
 TAKE_OVER = define_replica_endpoint(
     "log.take_over", TakeOverRequest, Empty, "Campaign at the leader's request."

@@ -1,4 +1,4 @@
-"""Moves the leadership from a slow or distant replica to one that reaches a majority sooner."""
+"""Moves the leadership to a replica that reaches a majority sooner, or has more connections."""
 
 import asyncio
 import logging
@@ -34,6 +34,11 @@ MAX_TENURE_MS = 1_800_000
 EARLY_MARGIN_COUNT = 2
 # The leader takes no proposals while its successor catches up, for at most this long.
 TRANSFER_TIMEOUT_MS = 1_000
+# Before the first handover for a broken connection. It doubles with each further one, because the
+# successor may be unable to keep the leadership.
+MIN_CONNECTION_DELAY_MS = 3_000
+# A probe of a connection makes two round trips.
+CONNECTION_TIMEOUT_MS = 2 * PING_TIMEOUT_MS
 
 logger = logging.getLogger(__name__)
 
@@ -57,13 +62,55 @@ class Handover:
         self._request: endpoints.TakeOverRequest | None = None
         service.bind(endpoints.PING, self._answer_ping)
         service.bind(endpoints.MEASURE_LATENCY, self._report_latency)
+        service.bind(endpoints.COUNT_CONNECTIONS, self._report_connections)
         service.bind(endpoints.TAKE_OVER, self._take_over)
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            if self._peer_names:
+                tasks.create_task(self._watch_connections())
+            while True:
+                await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+                if self._peer_names:
+                    await self._watch_term(self._log.term)
+
+    async def _watch_connections(self) -> None:
+        """A follower that cannot call its leader serves nobody, and some reads need two replies."""
+        log, delay_ms, handover_ms = self._log, MIN_CONNECTION_DELAY_MS, get_monotonic_ms()
+        broken_ms = 0
         while True:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
-            if self._peer_names:
-                await self._watch_term(self._log.term)
+            if get_monotonic_ms() - handover_ms > 2 * MAX_TENURE_MS:
+                delay_ms = MIN_CONNECTION_DELAY_MS
+            is_broken = log.is_ready_leader() and log.has_broken_connection()
+            broken_ms = broken_ms + PROBE_INTERVAL_MS if is_broken else 0
+            if broken_ms < delay_ms:
+                continue
+            term, broken_ms = log.term, 0
+            if (index := await self._find_better_connected_peer()) is not None:
+                logger.warning("handing over to replica %d, which has more connections", index)
+                request = endpoints.TakeOverRequest(term, MIN_TENURE_MS, PING_TIMEOUT_MS)
+                await self._hand_over(index, request)
+                delay_ms, handover_ms = min(2 * delay_ms, MAX_TENURE_MS), get_monotonic_ms()
+
+    async def _find_better_connected_peer(self) -> int | None:
+        """Only a higher count qualifies, so a replica that can call nobody deposes no leader."""
+        counts = await run_concurrently(
+            map(self._fetch_connection_count, self._peer_names.values())
+        )
+        best_count, best_index = max(zip(counts, self._peer_names, strict=True))
+        # Measured last, so that a connection that has just recovered causes no handover.
+        own_count = await self._log.count_connections(CONNECTION_TIMEOUT_MS)
+        return best_index if best_count > own_count else None
+
+    async def _fetch_connection_count(self, name: str) -> int:
+        try:
+            reply = await self._transport.call(
+                name, endpoints.COUNT_CONNECTIONS, Empty(), timeout_ms=2 * CONNECTION_TIMEOUT_MS
+            )
+        except RequestError:
+            return 0
+        return reply.peer_count
 
     async def _watch_term(self, term: int) -> None:
         log, start_ms = self._log, get_monotonic_ms()
@@ -157,9 +204,17 @@ class Handover:
 
     async def _report_latency(self, _: Empty) -> endpoints.LatencyReply:
         latency_ms = await self._measure_latency()
+        self._require_serving()
+        return endpoints.LatencyReply(latency_ms)
+
+    async def _report_connections(self, _: Empty) -> endpoints.ConnectionsReply:
+        peer_count = await self._log.count_connections(CONNECTION_TIMEOUT_MS)
+        self._require_serving()
+        return endpoints.ConnectionsReply(peer_count)
+
+    def _require_serving(self) -> None:
         if not self._log.is_available():
             raise UnavailableError("a replica that does not serve cannot take over")
-        return endpoints.LatencyReply(latency_ms)
 
     async def _take_over(self, request: endpoints.TakeOverRequest) -> Empty:
         self._request = request

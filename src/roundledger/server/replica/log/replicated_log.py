@@ -195,6 +195,12 @@ class ReplicatedLog:
     def list_unsuspended_indexes(self) -> list[int]:
         return self._core.log.membership.cold_quorum
 
+    def has_broken_connection(self) -> bool:
+        return not all(map(self._router.is_connected, self.list_unsuspended_indexes()))
+
+    async def count_connections(self, timeout_ms: int) -> int:
+        return await self._router.count_connections(timeout_ms)
+
     def find_rejoin_nonce(self, log_index: int) -> int:
         return self._core.log.outline.find_rejoin_nonce(log_index)
 

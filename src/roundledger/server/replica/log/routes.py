@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
+from roundledger.concurrency import run_concurrently
 from roundledger.consensus.messages import AppendRequest, PeerMessage, VoteRequest
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError, UnavailableError
@@ -62,6 +63,11 @@ class MessageRouter:
     def is_connected(self, replica_index: int) -> bool:
         """Return whether direct calls to that replica and from it are thought to work."""
         return replica_index not in self._relays and replica_index not in self._unreaching_indexes
+
+    async def count_connections(self, timeout_ms: int) -> int:
+        """Return the number of peers that relay a probe of this replica back to it."""
+        probes = (self._probe_route(i, self._own_index, timeout_ms) for i in self._suspicions)
+        return sum(await run_concurrently(probes))
 
     async def send_message(self, target_index: int, message: PeerMessage) -> MessageReply:
         reply = await self._route_message(target_index, message)
@@ -118,10 +124,10 @@ class MessageRouter:
                 return
         self._relays[peer_index] = None
 
-    async def _probe_route(self, relay_index: int, target_index: int) -> bool:
+    async def _probe_route(self, relay_index: int, target_index: int, timeout_ms: int = 0) -> bool:
         try:
             await self._call_relay(
-                relay_index, RelayRequest(target_index, None), self._timeout_ms // 2
+                relay_index, RelayRequest(target_index, None), timeout_ms or self._timeout_ms // 2
             )
         except RequestError:
             return False
