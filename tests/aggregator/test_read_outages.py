@@ -2,7 +2,8 @@
 
 import asyncio
 import errno
-from contextlib import contextmanager
+import os
+from contextlib import closing, contextmanager
 from random import Random
 from unittest.mock import patch
 
@@ -89,3 +90,30 @@ def test_recovery_truncates_nothing_while_only_buffered_reads_fail(tmp_path):
             list(segment.recover())
         assert segment.read_record(0) == b"payload"
     assert [path.name for path in tmp_path.iterdir()] == ["file"]
+
+
+@pytest.mark.parametrize("free_bytes", [0, 2**30])
+def test_page_cache_does_not_answer_the_probe_of_a_failed_volume(tmp_path, free_bytes):
+    """The file system has no direct I/O, and only reads of cached files succeed."""
+    for name in FORMAT_FILE_NAME, "file":
+        (tmp_path / name).write_bytes(b"content")
+    evicted_inodes, read_at = {(tmp_path / "file").stat().st_ino}, os.pread
+
+    def read_cached(descriptor, size, offset):
+        if os.fstat(descriptor).st_ino in evicted_inodes:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_at(descriptor, size, offset)
+
+    def record_advice(descriptor, *arguments):
+        if arguments == (0, 0, os.POSIX_FADV_DONTNEED):
+            evicted_inodes.add(os.fstat(descriptor).st_ino)
+
+    with (
+        patch("os.pread", read_cached),
+        patch("os.posix_fadvise", record_advice),
+        patch("roundledger.storage.direct_io.open_descriptor", return_value=None),
+        patch.object(FileDisk, "get_free_bytes", return_value=free_bytes),
+        closing(create_probed_disk(FileDisk(tmp_path), FORMAT_FILE_NAME).open_file("file")) as file,
+        pytest.raises(StorageError, match="the volume fails"),
+    ):
+        file.read(0, 1)

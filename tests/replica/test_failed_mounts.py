@@ -51,6 +51,14 @@ def has_origin_marker(disk):
     return any(name.startswith("origin.") for name in disk.list_files())
 
 
+async def finalize_without_follower(cluster):
+    """Return the name of the stopped follower, and the images of all replicas."""
+    lagging_name = cluster.list_follower_names()[0]
+    cluster.kill_process(lagging_name)
+    await cluster.finalize_rounds(2)
+    return lagging_name, copy_images(cluster)
+
+
 async def start_second_ledger(cluster):
     for name in cluster.replica_names:
         cluster.reset_node_directory(name)
@@ -103,10 +111,7 @@ def upgrade_replicas(cluster, images):
 
 @simulate()
 async def test_failed_mounts_at_the_first_upgraded_start_elect_no_lagging_replica(cluster):
-    lagging_name = cluster.list_follower_names()[0]
-    cluster.kill_process(lagging_name)
-    await cluster.finalize_rounds(2)
-    images = copy_images(cluster)
+    lagging_name, images = await finalize_without_follower(cluster)
     upgrade_replicas(cluster, {name: {} for name in images} | {lagging_name: images[lagging_name]})
     await asyncio.sleep(5)
     assert not any(node.log.is_available() for node in cluster.nodes.values())
@@ -161,10 +166,7 @@ def test_single_replica_does_not_start_again_from_an_empty_directory():
 
 @simulate()
 async def test_lagging_replica_that_returns_first_is_not_elected_by_empty_ones(cluster):
-    lagging_name = cluster.list_follower_names()[0]
-    cluster.kill_process(lagging_name)
-    await cluster.finalize_rounds(2)
-    images = copy_images(cluster)
+    lagging_name, images = await finalize_without_follower(cluster)
     restart_replicas(cluster, {name: {} for name in images})
     restart_replicas(cluster, {lagging_name: images.pop(lagging_name)})
     await asyncio.sleep(5)
@@ -229,10 +231,7 @@ async def test_paused_leader_commits_nothing_through_replicas_that_lost_their_lo
 
 @simulate()
 async def test_new_machine_and_failed_mount_elect_no_lagging_replica(cluster):
-    lagging_name = cluster.list_follower_names()[0]
-    cluster.kill_process(lagging_name)
-    await cluster.finalize_rounds(2)
-    images = copy_images(cluster)
+    lagging_name, images = await finalize_without_follower(cluster)
     new_name, unmounted_name = (name for name in images if name != lagging_name)
     cluster.reset_node_directory(new_name)
     restart_replicas(cluster, images | {new_name: {}, unmounted_name: {}})

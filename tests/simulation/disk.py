@@ -52,6 +52,9 @@ class _MemoryFile:
             raise
         inode.synced_size, inode.truncated_bytes, inode.is_name_durable = len(inode.data), b"", True
 
+    def evict_pages(self):
+        """No cache hides a simulated read error."""
+
     def rewrite(self, start, stop):
         """A failed sync of this disk discards its bytes, so none are left to write again."""
         self._require_open()

@@ -6,7 +6,9 @@ Repair drops what it finds damaged, and members that share a volume would all dr
 import asyncio
 import logging
 import threading
+from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any, cast
 
 from roundledger.storage.direct_io import MIN_TRANSFER_BYTES
@@ -54,10 +56,20 @@ class _ProbedDisk:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._disk, name)
 
-    def open_file(self, name: str, **options: bool) -> "_ProbedFile":
-        return _ProbedFile(self._disk.open_file(name, **options), self)
+    def open_file(self, name: str, **options: bool) -> "ErrorHandlingFile":
+        file = self._disk.open_file(name, **options)
+        return ErrorHandlingFile(file, partial(self._handle_error, file))
 
-    def repeat_read(self, file: File, offset: int, size: int) -> bytes | None:
+    def _handle_error(self, file: File, error: DamagedRecordError, offset: int, size: int) -> bytes:
+        try:
+            data = self._repeat_read(file, offset, size)
+        except StorageError as probe_error:
+            raise StorageError(f"{error}, and the volume fails: {probe_error}") from error
+        if data is None:
+            raise error
+        return data
+
+    def _repeat_read(self, file: File, offset: int, size: int) -> bytes | None:
         """Return None for a bad sector, and raise `StorageError` if the probe fails too."""
         disk = self._disk
         with self._probe_lock:
@@ -69,6 +81,7 @@ class _ProbedDisk:
                         probe.append([b"\xff" * PROBE_BYTES])
                         probe.sync()
                     for _ in range(CONFIRMATION_COUNT):
+                        probe.evict_pages()  # Not every file system has direct I/O.
                         probe.read(0, PROBE_BYTES)
                         probe.read(0, 1)  # Buffered reads can fail while direct ones work.
                         with suppress(DamagedRecordError):
@@ -79,10 +92,14 @@ class _ProbedDisk:
         return None
 
 
-class _ProbedFile:
-    def __init__(self, file: File, disk: _ProbedDisk) -> None:
+class ErrorHandlingFile:
+    """A `File` whose failed reads go to `handle_error(error, offset, size)`."""
+
+    def __init__(
+        self, file: File, handle_error: Callable[[DamagedRecordError, int, int], bytes]
+    ) -> None:
         self._file = file
-        self._disk = disk
+        self._handle_error = handle_error
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._file, name)
@@ -91,10 +108,4 @@ class _ProbedFile:
         try:
             return self._file.read(offset, size)
         except DamagedRecordError as error:
-            try:
-                data = self._disk.repeat_read(self._file, offset, size)
-            except StorageError as probe_error:
-                raise StorageError(f"{error}, and the volume fails: {probe_error}") from error
-            if data is None:
-                raise
-            return data
+            return self._handle_error(error, offset, size)

@@ -8,6 +8,7 @@ import errno
 import os
 import shutil
 import socket
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -54,6 +55,9 @@ class File(Protocol):
 
     def truncate(self, size: int) -> None:
         """Shorten the file to `size`. The change is durable after `sync`."""
+
+    def evict_pages(self) -> None:
+        """Remove the synced content from the page cache, where that is possible."""
 
     def close(self) -> None: ...
 
@@ -163,6 +167,11 @@ class _PosixFile:
         with _translate_errors("truncate", self._path):
             os.ftruncate(self._descriptor, size)
         self._size, self._synced_size = size, min(size, self._synced_size)
+
+    def evict_pages(self) -> None:
+        if sys.platform == "linux":
+            with suppress(OSError):  # It is only advice.
+                os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def close(self) -> None:
         # A late call must fail instead of reaching the next file that gets this descriptor.

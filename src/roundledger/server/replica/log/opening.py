@@ -5,10 +5,11 @@ Recovery drops what it cannot read. Replicas that share a volume would all drop 
 
 import asyncio
 import logging
-from typing import Any, cast
+from typing import Any, NoReturn, cast
 
+from roundledger.server.probed_disk import ErrorHandlingFile
 from roundledger.server.replica.log.store import LogStore
-from roundledger.storage.disk import DamagedRecordError, Disk, File, StorageError
+from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 
 RETRY_DELAY_MS = 1_000
 # A file that has failed this often has a bad sector.
@@ -35,23 +36,12 @@ class _StrictDisk:
         return getattr(self._disk, name)
 
     def open_file(self, name: str, **options: bool) -> object:
+        def raise_read_error(error: DamagedRecordError, *_: int) -> NoReturn:
+            raise _ReadError(str(error), name) from error
+
         file = self._disk.open_file(name, **options)
-        return _StrictFile(file, name) if self.is_strict and name != self.damaged_name else file
-
-
-class _StrictFile:
-    def __init__(self, file: File, name: str) -> None:
-        self._file = file
-        self._name = name
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._file, name)
-
-    def read(self, offset: int, size: int) -> bytes:
-        try:
-            return self._file.read(offset, size)
-        except DamagedRecordError as error:
-            raise _ReadError(str(error), self._name) from error
+        is_strict = self.is_strict and name != self.damaged_name
+        return ErrorHandlingFile(file, raise_read_error) if is_strict else file
 
 
 async def open_log_store(disk: Disk, *, is_only_copy: bool, synced_index: int = 0) -> LogStore:
