@@ -253,7 +253,8 @@ class LedgerFollower:
             advice = (
                 "start the replicas on their latest data directories, or restore this node from "
                 f"the same backup as them. Deleting its {ANCHOR_NAME} suffices only if no round "
-                "has become final since that backup"
+                "has become final since that backup. If this node followed a backup, and the "
+                "replicas have their latest directories again, stop it and delete that file"
             )
             self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
             # Every replica must see the anchor soon, so that it refuses its clients.

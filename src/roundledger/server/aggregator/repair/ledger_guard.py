@@ -55,7 +55,10 @@ class LedgerGuard:
             )
 
     def _build_error(self, description: str) -> LedgerContradictionError:
-        message = f"{description}; start the replicas on their original data directories"
+        message = (
+            f"{description}; start the replicas on their original data directories. To abandon "
+            "that round instead, restore this node from a backup that precedes it"
+        )
         self.is_contradicted = True
         subject = self._store.stripe.directory
         self._problems.report_problem(
