@@ -240,9 +240,12 @@ class _UncachedFile(_PosixFile):
 
 
 class FileDisk:
-    """A `Disk` in the directory `root` of a POSIX file system."""
+    """A `Disk` in the directory `root` of a POSIX file system.
 
-    def __init__(self, root: Path) -> None:
+    If `is_pinned`, operations on names fail once `root` is another directory, as after a mount.
+    """
+
+    def __init__(self, root: Path, *, is_pinned: bool = False) -> None:
         self._root = root.absolute()
         self._durable_directories = {self._root.parent}
         if self._root.exists() and not os.access(self._root.parent, os.R_OK | os.W_OK):
@@ -250,20 +253,39 @@ class FileDisk:
             self._durable_directories.add(self._root)
         with _translate_errors("create", root):
             _create_directory(self._root)
+            self._pinned_stat = self._root.stat() if is_pinned else None
+
+    @property
+    def root(self) -> Path:
+        return self._root
+
+    def is_replaced(self) -> bool:
+        if self._pinned_stat is None:
+            return False
+        with suppress(MissingFileError), _translate_errors("inspect", self._root):
+            return not os.path.samestat(self._root.stat(), self._pinned_stat)
+        return True
 
     def open_file(self, name: str, *, create: bool = False, is_cached: bool = True) -> File:
-        path = self._root / name
+        path = self._resolve_path(name)
         with _translate_errors("open", path):
             if create:
                 path.parent.mkdir(parents=True, exist_ok=True)
             flags = os.O_RDWR | system_calls.BINARY_FLAG | (os.O_CREAT if create else 0)
             descriptor = os.open(path, flags, 0o644)
             if is_cached or (direct_descriptor := direct_io.open_descriptor(path)) is None:
-                return _PosixFile(self, path, descriptor)
-            return _UncachedFile(self, path, descriptor, direct_descriptor)
+                file = _PosixFile(self, path, descriptor)
+            else:
+                file = _UncachedFile(self, path, descriptor, direct_descriptor)
+        try:
+            self._resolve_path(name)  # A mount may have followed the first check.
+        except StorageError:
+            file.close()
+            raise
+        return file
 
     def rename_file(self, source: str, target: str) -> None:
-        source_path, target_path = self._root / source, self._root / target
+        source_path, target_path = self._resolve_path(source), self._root / target
         with _translate_errors("rename", source_path):
             target_path.parent.mkdir(parents=True, exist_ok=True)
             source_path.replace(target_path)
@@ -272,20 +294,21 @@ class FileDisk:
                 self.sync_names(source_path.parent)
 
     def delete_file(self, name: str) -> None:
-        path = self._root / name
+        path = self._resolve_path(name)
         with suppress(MissingFileError), _translate_errors("delete", path):
             path.unlink(missing_ok=True)
             self.sync_names(path.parent)
 
     def list_files(self, directory: str = "") -> list[str]:
-        path = self._root / directory
+        path = self._resolve_path(directory)
         with suppress(MissingFileError), _translate_errors("list", path), os.scandir(path) as items:
             return sorted(item.name for item in items if item.is_file())
         return []
 
     def get_size(self, name: str) -> int:
-        with _translate_errors("inspect", self._root / name):
-            return (self._root / name).stat().st_size
+        path = self._resolve_path(name)
+        with _translate_errors("inspect", path):
+            return path.stat().st_size
 
     def get_free_bytes(self) -> int:
         with _translate_errors("inspect", self._root):
@@ -297,6 +320,13 @@ class FileDisk:
         if directory not in self._durable_directories:
             self.sync_names(directory.parent)
             self._durable_directories.add(directory)
+
+    def _resolve_path(self, name: str) -> Path:
+        if self.is_replaced():
+            raise StorageError(
+                f"{self._root} has been replaced or removed; mount it, or restart the node"
+            )
+        return self._root / name
 
 
 def identify_file_system(directory: Path) -> str:
