@@ -401,3 +401,23 @@ async def test_a_range_of_the_wrong_length_is_fetched_from_another_peer():
         await asyncio.sleep(30)
         assert requests
         await cluster.check_updates(0, 1)
+
+
+@pytest.mark.parametrize("is_referee_corrected", [False, True])
+@run_simulated
+async def test_a_refused_update_is_requested_once_more_after_its_recheck(is_referee_corrected):
+    cluster = await Cluster(archive=create_archive(), keep_backups=False).start()
+    requested = refuse_reexecutions(cluster, refused_indexes := {0, 1})
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    cluster.archive.objects.clear()
+    await asyncio.sleep(60)
+    if is_referee_corrected:
+        refused_indexes.clear()
+    for node in cluster.nodes.values():
+        node.state.audits.rechecked_hosts[1] = [0, 1]
+    await asyncio.sleep(30)
+    requested.clear()
+    await asyncio.sleep(30)
+    assert not requested
+    assert bool(cluster.list_problems(0)) != is_referee_corrected

@@ -147,7 +147,6 @@ class LostRoundRepairer:
                 return
         else:
             return
-        fake_slots = self._restorer.final_fakes
         lacking = [
             item for item in headers if not store.rounds.holds(number, item.body.update_digest)
         ]
@@ -155,7 +154,8 @@ class LostRoundRepairer:
             item
             for item in lacking
             if not (
-                item.body.slot in fake_slots or has_removed_data(store.ledger.state, item.body.slot)
+                self._restorer.is_final_fake(item.body.slot)
+                or has_removed_data(store.ledger.state, item.body.slot)
             )
         ]
         missing = await self._restorer.copy_batch(number, reproducible or lacking)
@@ -172,7 +172,7 @@ class LostRoundRepairer:
             await self._settle_irreparable_round(commit)
         store.irreparable_rounds.add(number)
         slot = missing[0].body.slot
-        reason = "is false" if slot in fake_slots else "read removed data"
+        reason = "is false" if self._restorer.is_final_fake(slot) else "read removed data"
         message = (
             f"the final update of host_index={slot.host_index} {reason}, so no "
             "re-execution reproduces it; restore a copy of a member's disk"

@@ -33,7 +33,8 @@ class UpdateRestorer:
         self._peers = peers
         self._node_urls = context.node_urls
         # No rollback removes these, and each further attempt would log another verdict.
-        self.final_fakes: set[Slot] = set()
+        # Each value tells whether a recheck had already confirmed the slot.
+        self.final_fakes: dict[Slot, bool] = {}
         self.fetched_count = self.reexecuted_count = 0
 
     async def copy_batch(
@@ -99,6 +100,14 @@ class UpdateRestorer:
             return False
         return True
 
+    def is_final_fake(self, slot: Slot) -> bool:
+        """A recheck that passes after a refusal shows that the refusing referee was wrong."""
+        return self.final_fakes.get(slot) == self._is_confirmed(slot)
+
+    def _is_confirmed(self, slot: Slot) -> bool:
+        rechecked_hosts = self._store.ledger.state.audits.rechecked_hosts
+        return slot.host_index in rechecked_hosts.get(slot.round_number, ())
+
     def _is_final(self, round_number: int) -> bool:
         return round_number <= self._store.ledger.state.final_round
 
@@ -111,6 +120,7 @@ class UpdateRestorer:
             store.ledger.forget_round(header.body.slot.round_number)
             raise UnavailableError("this node's copy of a header has a wrong signature")
         request = ReexecuteRequest(header, stripe_weights, stripe.index, is_settled=is_false)
+        was_confirmed = self._is_confirmed(header.body.slot)
         work_ms = store.ledger.state.policy.audit_timeout_ms
 
         async def call_referee(name: str) -> ReexecuteReply:
@@ -120,7 +130,7 @@ class UpdateRestorer:
                 if is_false:
                     raise _FakeUpdateError from error
                 if self._is_final(header.body.slot.round_number):
-                    self.final_fakes.add(header.body.slot)
+                    self.final_fakes[header.body.slot] = was_confirmed
                 raise
 
         # All stripes ask the same referee for a slot, so that it executes that once.
