@@ -14,4 +14,16 @@ A short timeout was rejected: a slow archive can have the only copy of a large d
 
 **Cost.** Both loops can download the same object once. An object that no member has still waits for the archive's timeouts before it is recomputed.
 
-**Test.** `test_a_store_that_hangs_delays_no_copy_from_the_group` in `tests/aggregator/test_archive_faults.py`.
+## Final rounds
+
+The same hang kept a replacement, with one peer, from storing any final round for the 120 s that were observed. That included the rounds that the archive did not have yet. The run continued.
+
+| Cause | Fix |
+|---|---|
+| Three readers of archived rounds held all of the peer's permits for reads of updates | Archived rounds have their own permits |
+| The probe after a failed read hung too, and outlasted the backoff. So the next attempt hung again | The backoff starts again after such a probe |
+
+The first fix alone changed nothing in those 120 s. With both, the replacement had the unarchived rounds after about 60 s: one read's timeout and one probe's.
+Its new final rounds still stay in their upload segments while such an attempt hangs.
+
+**Tests.** The last three of `tests/aggregator/test_archive_faults.py`.

@@ -28,6 +28,7 @@ Each row is one run of real processes on a busy machine, in which the archive lo
 | 80 honest rounds | Exit status 5 after 17 s; repaired after 127 s | One `export` and its replay passed after 117 s, with every round repaired |
 | 60 rounds, 39 of them with one or two missed fakes | Not run | They passed after 123 s; all members were complete 10 s later |
 | Disks of 9 MB that were evicting backups | Four failed exports | The first passed |
+| The history check that had shown it: faults, rollbacks, fakes and removals, then every member replaced | Four failed exports of 385 rounds | The first passed after 152 s, with 214 rounds, and so did its replay |
 | The referee is dead, or paused | Not run | Exit status 5 after 23 s. After its restart, one `export` passed |
 
 An independent test of the core, by a model that had not written the code, found that three lost blocks sufficed while one member was silent: each attempt waits for that member,

@@ -5,8 +5,10 @@ from random import Random
 
 import pytest
 
+from roundledger.concurrency import TaskScope
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.repair import archiver
+from roundledger.server.aggregator.tasks import BackoffError
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.simulation.loop import wait_until
@@ -168,3 +170,30 @@ async def test_a_store_that_hangs_delays_no_copy_from_the_group(has_rollback):
     cluster.network.heal()
     await asyncio.sleep(20)
     assert not cluster.get_metric(0, "incomplete_final_rounds")
+
+
+@run_simulated
+async def test_reads_that_hang_in_the_archive_delay_none_from_the_disk():
+    cluster = await Cluster(archive=create_archive(), scrub_interval_ms=10**7).start()
+    await cluster.run_rounds(4, is_finalized=True)
+    await cluster.wait_until_archived()
+    cluster.archive._failure_delays_ms.append(30_000)
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    async with TaskScope() as scope:
+        for round_number in range(1, 5):
+            scope.create_task(cluster.check_updates(0, round_number))
+        await asyncio.sleep(1)
+        await asyncio.wait_for(cluster.check_updates(0, 5), 2)
+
+
+@run_simulated
+async def test_a_hanging_probe_does_not_consume_the_backoff():
+    """Otherwise a repair's every attempt hangs, and the other rounds never get their turn."""
+    cluster = await Cluster(archive=create_archive()).start()
+    archive = cluster.nodes[0].members[0].store.archive
+    cluster.archive._failure_delays_ms.append(30_000)
+    with pytest.raises(UnavailableError):
+        await archive.find_index(1)
+    with pytest.raises(BackoffError):
+        await archive.find_index(1)

@@ -74,6 +74,10 @@ class SharedComponents:
     delta_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
+    # The same for archived rounds, which must not delay a new member's copies of the others.
+    archive_permits: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
+    )
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_MEASUREMENTS)
@@ -116,7 +120,14 @@ class GroupMember:
             store, states, self._weights_store, deriver, shared.rebuild_permits
         )
         self.downloads = DownloadHandler(
-            store, peers, pacer, deriver, weights, shared.read_permits, shared.delta_permits
+            store,
+            peers,
+            pacer,
+            deriver,
+            weights,
+            shared.read_permits,
+            shared.delta_permits,
+            shared.archive_permits,
         )
         self.group = GroupHandler(store, states, weights)
 

@@ -42,6 +42,7 @@ class DownloadHandler:
         weights: WeightsBuilder,
         update_permits: asyncio.Semaphore,
         delta_permits: asyncio.Semaphore,
+        archive_permits: asyncio.Semaphore,
     ) -> None:
         self._store = store
         self._peers = peers
@@ -50,6 +51,7 @@ class DownloadHandler:
         self._weights = weights
         self._update_permits = update_permits
         self._delta_permits = delta_permits
+        self._archive_permits = archive_permits
         self._delta_reads: SingleFlight[Digest, Buffer] = SingleFlight()
 
     async def get_weights(self, request: ObjectRead) -> ByteRange:
@@ -90,7 +92,7 @@ class DownloadHandler:
         total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
         try:
-            async with self._update_permits:
+            async with self._select_permits(commit.round_number):
                 data = await store.read_updates(commit, start, stop)
         except DamagedRecordError as error:
             if not await self._has_only_sum(commit):
@@ -116,7 +118,7 @@ class DownloadHandler:
                 raise DamagedRecordError(f"round {number} awaits repair")
             raise NotFoundError(f"no sum has replaced the updates of round {number}")
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
-        async with self._update_permits:
+        async with self._select_permits(number):
             data = await store.history.read_content(index, *resolve_range(request, total_bytes))
         return ByteRange(memoryview(data), total_bytes)
 
@@ -133,6 +135,12 @@ class DownloadHandler:
                     _, payload = parse_record(await store.read_struck(number, digest))
                 return select_range(request, payload)
         raise NotFoundError(f"committed round {number} has no struck update {digest.hex()}")
+
+    def _select_permits(self, round_number: int) -> asyncio.Semaphore:
+        store = self._store
+        is_final = round_number <= store.ledger.state.final_round
+        may_be_archived = store.archive and is_final and round_number not in store.unarchived_rounds
+        return self._archive_permits if may_be_archived else self._update_permits
 
     async def _has_only_sum(self, commit: StripeCommit) -> bool:
         store, backups = self._store, self._store.backups

@@ -189,6 +189,7 @@ class ArchiveClient:
         """Return whether the store serves data. Its metadata can outlive its data servers."""
         key, data = self._probe_key, self._context.random.randbytes(TAIL_BYTES)
         async with self._probe_lock:
+            start_ms = get_monotonic_ms()
             with suppress(UnavailableError):
                 await self._write_probe(data)
                 self.counters["requests"] += 2
@@ -197,6 +198,11 @@ class ArchiveClient:
                 if is_served:
                     self._record_success(_READ)
                 return is_served
+            if self._failure_counts[_READ] >= OUTAGE_FAILURE_COUNT:
+                # A hanging probe outlasts the backoff, in which callers get to their other work.
+                now_ms = get_monotonic_ms()
+                retry_ms = now_ms + min(now_ms - start_ms, MAX_BACKOFF_MS)
+                self._retry_ms[_READ] = max(self._retry_ms[_READ], retry_ms)
         return False
 
     async def _write_probe(self, data: bytes) -> None:
