@@ -37,7 +37,8 @@ export function verifySignatures(run, commands) {
   const keyReplacements = [];
   const pardonIndexes = new Set();
   let lastSequenceNumber = 0;
-  let beaconValue = run.beaconCommitment;
+  let ownerCommitment = run.beaconCommitment;
+  let beaconValue = ownerCommitment;
   const usedCommitments = new Set([toHex(beaconValue)]);
 
   function verifyStatement(domain, signed, signerIndex) {
@@ -73,7 +74,8 @@ export function verifySignatures(run, commands) {
       if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
       if (tag === "replace_beacon") {
         if (usedCommitments.has(toHex(fields[0]))) return;
-        [beaconValue] = fields;
+        [ownerCommitment] = fields;
+        beaconValue = ownerCommitment;
         usedCommitments.add(toHex(beaconValue));
       }
       lastSequenceNumber = sequenceNumber;
@@ -81,6 +83,9 @@ export function verifySignatures(run, commands) {
     revision: (number) => ensure(number === 1, `revision ${number} of the rules is unknown`),
     beacon(value) {
       if (isEqual(hashBytes("beacon", value), beaconValue)) beaconValue = value;
+    },
+    renew_beacon(parentCommitment, _derivation, commitment) {
+      if (run.version > 1 && isEqual(parentCommitment, ownerCommitment)) beaconValue = commitment;
     },
     accept: (headers) => headers.forEach(verifyHeader),
     equivocation: (headers) => headers.forEach(verifyHeader),

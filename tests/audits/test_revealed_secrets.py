@@ -3,7 +3,13 @@
 import pytest
 
 from roundledger.ledger.audits.dealer import Dealer
+from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.entries import Entry, RevealBeacon
+from roundledger.protocol.manifest import Policy, PolicyV2
 from tests.audits.script import AuditScript
+from tests.client.scenarios import create_cluster, start_auditors
+from tests.simulation.loop import wait_until
 
 
 def start_script():
@@ -39,6 +45,73 @@ def test_round_that_a_challenge_holds_after_its_reveal_draws_from_another_secret
     assert find_next_secret(script) != public_value
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restored node knows the reveal")
-def test_restored_ledger_draws_from_no_secret_that_the_lost_one_revealed():
-    assert find_next_secret(start_script()) != reveal_first_secret(start_script())
+async def read_commands(cluster):
+    """Return the commands of the committed entries, with None for each empty one."""
+    log, payloads = cluster.nodes["replica-0"].log, []
+    while batch := await log.read_entries(len(payloads) + 1, 1 << 20):
+        payloads += batch
+    return [decode(payload, Entry).command if payload else None for payload in payloads]
+
+
+def collect_public_values(commands):
+    values = {item.value for item in commands if isinstance(item, RevealBeacon)}
+    return values.union(*(getattr(item, "retired_values", ()) for item in commands))
+
+
+@pytest.mark.parametrize(
+    ("policy_type", "replica_count", "backup_round"),
+    [
+        (PolicyV2, 3, 0),
+        (PolicyV2, 3, 2),
+        (PolicyV2, 1, 2),
+        pytest.param(
+            *(Policy, 3, 2),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="version 1 has only the owner's chain"
+            ),
+        ),
+    ],
+)
+def test_restored_ledger_draws_from_no_secret_that_the_lost_one_revealed(
+    monkeypatch, policy_type, replica_count, backup_round
+):
+    """With `backup_round` 0, the backup precedes the first start."""
+    cluster = create_cluster(
+        policy_type=policy_type, replica_count=replica_count, round_ms=500, window_ms=500
+    )
+    disks = [*cluster.disks.values(), *cluster.node_disks.values()]
+    secrets, check_draws = set(), DrawChecker.check_draws
+
+    def record_secrets(checker, command):
+        """The leader checks exactly the draws that it logs."""
+        check_draws(checker, command)
+        secrets.update(checker._dealer._secrets.values())
+
+    async def run_until_final(round_number):
+        for name in cluster.node_names:
+            cluster.start_node(name)
+        cluster.start_participant(0)
+        start_auditors(cluster)
+        await wait_until(
+            lambda: cluster.nodes["replica-0"].state.final_round >= round_number, interval_ms=100
+        )
+        commands = await read_commands(cluster)
+        for name in list(cluster.processes):
+            cluster.kill_process(name, loses_power=False)
+        return commands
+
+    async def run_scenario():
+        shared = await run_until_final(backup_round) if backup_round else []
+        images = [disk.copy_image() for disk in disks]
+        lost = await run_until_final(backup_round + 3)
+        for disk, image in zip(disks, images, strict=True):
+            disk.restore_image(image)
+        monkeypatch.setattr(DrawChecker, "check_draws", record_secrets)
+        return lost, (await run_until_final(backup_round + 3))[len(shared) :]
+
+    lost, restored = cluster.loop.run(run_scenario())
+    if policy_type is Policy:
+        secrets.update(item.value for item in restored if isinstance(item, RevealBeacon))
+    if len(secrets) < 2:
+        pytest.fail(f"three rounds used only {len(secrets)} secrets")
+    assert not secrets & collect_public_values(lost)

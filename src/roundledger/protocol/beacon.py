@@ -4,8 +4,8 @@ The manifest holds the end of the chain and the replicas hold its seed. The ledg
 chain backwards, so each value is verifiable once revealed and unpredictable before.
 """
 
-from roundledger.protocol.digests import Digest, hash_bytes
-from roundledger.protocol.encoding import Record
+from roundledger.protocol.digests import Digest, hash_bytes, hash_values
+from roundledger.protocol.encoding import Positive, Record
 from roundledger.protocol.errors import ConfigurationError
 
 SEGMENT_LENGTH = 1024
@@ -22,6 +22,13 @@ def _advance_chain(value: Digest, step_count: int) -> Digest:
     for _ in range(step_count):
         value = hash_beacon_value(value)
     return value
+
+
+class ChainDerivation(Record, frozen=True):
+    """The public parameters of a chain that derives from the seed of a `BeaconChain`."""
+
+    nonce: Digest
+    value_count: Positive
 
 
 class BeaconChain(Record, frozen=True):
@@ -42,6 +49,13 @@ class BeaconChain(Record, frozen=True):
         if anchor_index >= len(self.anchors):
             raise ConfigurationError(f"the beacon chain ends before position {position}")
         return _advance_chain(self.anchors[anchor_index], anchor_index * SEGMENT_LENGTH - position)
+
+    def compute_derived_value(self, derivation: ChainDerivation, position: int) -> Digest:
+        """Like `compute_value`, in the derived chain. `position` 0 is its commitment."""
+        if position > derivation.value_count:
+            raise ConfigurationError(f"the derived beacon chain ends before position {position}")
+        seed = hash_values("derived-beacon", self.anchors[-1], derivation)
+        return _advance_chain(seed, derivation.value_count - position)
 
 
 def build_beacon_chain(seed: Digest, segment_count: int = DEFAULT_SEGMENT_COUNT) -> BeaconChain:

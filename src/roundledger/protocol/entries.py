@@ -3,6 +3,7 @@
 from typing import Literal
 
 from roundledger.protocol.audits import AuditPass, Challenge
+from roundledger.protocol.beacon import ChainDerivation
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
@@ -60,6 +61,16 @@ class RevealBeacon(Record, frozen=True, tag="beacon"):
     """Draws every sample, block and repeat that earlier entries left undrawn."""
 
     value: Digest
+
+
+class RenewBeacon(Record, frozen=True, tag="renew_beacon"):
+    """Later draws use a chain that derives from the owner's. Version 2 only."""
+
+    owner_commitment: Digest
+    derivation: ChainDerivation
+    commitment: Digest
+    # The previous chain's secrets of the non-final rounds, with which replay checks their draws.
+    retired_values: tuple[Digest, ...]
 
 
 class RecordScreens(Record, frozen=True, tag="screens"):
@@ -197,6 +208,7 @@ Command = (
     | DrawAudits
     | RequestRechecks
     | ActivateRevision
+    | RenewBeacon
 )
 
 

@@ -8,7 +8,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.entries import Command, Entry, RevealBeacon
+from roundledger.protocol.entries import Command, Entry, RenewBeacon, RevealBeacon
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.reporting import label_errors
 
@@ -50,5 +50,8 @@ class SpanDraws:
     ) -> Iterator[Digest]:
         entries = chain.from_iterable(directory.iterate_segments(first_index, last_index))
         for log_index, entry in enumerate(entries, first_index):
-            if isinstance(command := _decode_candidate(entry, log_index, b"beacon"), RevealBeacon):
-                yield command.value
+            match _decode_candidate(entry, log_index, b"beacon"):
+                case RevealBeacon(value):
+                    yield value
+                case RenewBeacon(retired_values=values):
+                    yield from values

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from roundledger.ledger.audits import draws, passes, rechecks
+from roundledger.ledger.audits import draws, passes, rechecks, renewals
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.audits.pool import invalidate_draws
 from roundledger.ledger.audits.version1 import assignment, selection
@@ -19,6 +19,7 @@ from roundledger.protocol.identifiers import (
 
 AuditCommand = (
     entries.RevealBeacon
+    | entries.RenewBeacon
     | entries.RecordScreens
     | entries.AssignAudits
     | entries.RecordPasses
@@ -65,6 +66,8 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
             _record_screens(state, seal_index, host_indexes)
         case entries.RecordPasses(signed_passes):
             passes.record_passes(state, signed_passes)
+        case entries.RenewBeacon() if draws_at_acceptance:
+            renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:
             draws.apply_draws(state, command)
         case UpdateAuditors() if draws_at_acceptance:

@@ -19,7 +19,7 @@ from roundledger.ledger.audits.pool import (
 )
 from roundledger.ledger.audits.state import Deck
 from roundledger.ledger.state import Contribution, LedgerState, Round
-from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain
 from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.draws import Draw, DrawKind
 from roundledger.protocol.encoding import encode
@@ -70,14 +70,25 @@ class _ShuffledDeck:
         return self._table.find_auditor(point)
 
 
-def compute_beacon_value(
-    state: LedgerState, beacons: Sequence[BeaconChain], position: int
-) -> Digest:
+def find_owner_chain(state: LedgerState, beacons: Sequence[BeaconChain]) -> BeaconChain:
     commitment = state.audits.beacon_commitment
     for beacon in beacons:
         if beacon.commitment == commitment:
-            return beacon.compute_value(position)
+            return beacon
     raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
+
+
+def compute_beacon_value(
+    state: LedgerState, beacons: Sequence[BeaconChain], position: int
+) -> Digest:
+    chain, derivation = find_owner_chain(state, beacons), state.audits.derivation
+    if derivation is None:
+        return chain.compute_value(position)
+    if derivation.value_count - position > SEGMENT_LENGTH + state.policy.history_bound:
+        raise CorruptMemoryError(
+            f"value_count={derivation.value_count} is impossible at beacon position {position}"
+        )
+    return chain.compute_derived_value(derivation, position)
 
 
 def compute_input_checksum(state: LedgerState, contribution: Contribution) -> int:

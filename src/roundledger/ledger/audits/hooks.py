@@ -41,6 +41,7 @@ def amend_policy(state: LedgerState, policy: AuditPolicy) -> None:
 def replace_beacon(state: LedgerState, commitment: Digest) -> None:
     state.audits.beacon_commitment = state.audits.beacon_value = commitment
     state.audits.beacon_position, state.audits.revealed_round = 0, state.final_round
+    state.audits.derivation = None
     pool.invalidate_draws(state)
 
 

@@ -140,6 +140,8 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
     )
     if state.revision:  # `undrawn` does not tell these from a sealed round's other hosts.
         values += ([round_.audits.undrawn_hosts for round_ in state.rounds.values()],)
+    if audits.derivation:
+        values += (audits.derivation,)
     return hash_bytes("draw-inputs", msgpack.encode(values))
 
 

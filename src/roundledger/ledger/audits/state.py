@@ -8,6 +8,7 @@ from enum import IntEnum, auto
 from msgspec import Struct, field
 
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.beacon import ChainDerivation
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
@@ -222,6 +223,10 @@ class AuditState(Struct):
 
     # Version 2. The round whose secret is `beacon_value`.
     revealed_round: int = 0
+    # None while `beacon_value` belongs to the owner's chain itself.
+    derivation: ChainDerivation | None = None
+    # The log index of the latest `RenewBeacon`.
+    renewal_index: int = 0
     block_draw_count: int = 0
     pool: AuditorPool = field(default_factory=AuditorPool)
     # The ids of the pending audits that need one more auditor.

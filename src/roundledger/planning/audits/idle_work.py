@@ -90,6 +90,9 @@ class IdleWork:
             )
             heapq.heappush(self._unrepeated, (number, slot.round_number, slot.host_index))
 
+    def clear_spare_order(self) -> None:
+        self._unrepeated.clear()
+
     def plan_draws(self, time_ms: int, busy_indexes: Set[ParticipantIndex]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
         state, elapsed_ms = self._state, time_ms - self._last_plan_ms

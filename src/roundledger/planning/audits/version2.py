@@ -33,7 +33,7 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, Selection
-from roundledger.protocol.entries import Accept, Command, RevealBeacon
+from roundledger.protocol.entries import Accept, Command, RenewBeacon, RevealBeacon
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -75,6 +75,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
             self._last_draw_ms = self._state.time_ms
             if outcome.command.block_seed and outcome.rejection is None:
                 self._block_draw_index = self._state.log_index
+        if isinstance(outcome.command, RenewBeacon):  # It makes these two rankings public.
+            self._best_effort_hosts.clear()
+            self._idle_work.clear_spare_order()
         return super().observe_entry(outcome) or isinstance(outcome.command, Accept)
 
     def find_finality_blocker(self, round_: Round) -> Blocker | None:

@@ -31,6 +31,10 @@ class Cluster:
         leader_index = self.log.leader_index
         return None if leader_index is None else self.replica_names[leader_index]
 
+    def list_unsuspended_peers(self) -> list[str]:
+        names = (self.replica_names[index] for index in self.log.list_unsuspended_indexes())
+        return [name for name in names if name != self.node_name]
+
     async def run(self) -> None:
         while True:
             leader_name, role = self.leader_name, self._get_role()

@@ -34,6 +34,7 @@ DISCARDABLE_COMMANDS = (
     entries.AppointSubstitutes,
     entries.Seal,
     entries.RevealBeacon,
+    entries.RenewBeacon,
     entries.AssignAudits,
     entries.ActivateRevision,
     draws.UpdateAuditors,

@@ -24,11 +24,13 @@ from roundledger.protocol.entries import (
     Command,
     Entry,
     OpenDispute,
+    RenewBeacon,
     Seal,
 )
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
@@ -88,6 +90,7 @@ class Leader:
         self._presences = PresenceCollector()
         self._has_input = asyncio.Event()
         self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
+        self._renewer = BeaconRenewer(cluster, applier, checker, beacons, self._has_input.set)
         applier.entry_listeners.append(self._observe_entry)
 
     async def run(self) -> None:
@@ -96,6 +99,7 @@ class Leader:
                 request_revision(self._cluster, self._applier, self._checker, self.propose)
             )
             tasks.create_task(self._reveals.run())
+            tasks.create_task(self._renewer.run())
             await self._lead_terms()
 
     async def _lead_terms(self) -> None:
@@ -230,6 +234,8 @@ class Leader:
         try:
             if not payloads[0].endswith(encoded_proposal):
                 raise VerificationError("the entry differs from the proposed command")
+            if isinstance(commands[-1], RenewBeacon):
+                self._renewer.verify_entry(payloads[-1])
             self._entry_checker.verify_entries(payloads, get_monotonic_ms())
         except VerificationError as error:
             self.failed_check_count += 1
@@ -240,7 +246,8 @@ class Leader:
     async def _run_plan(self, planner: Planner) -> None:
         self._has_input.clear()
         now_ms = get_monotonic_ms()
-        planned = planner.plan_commands(now_ms)
+        planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
+        planner.finality_blocker = self._renewer.blocker or planner.finality_blocker
         if commands := self._reveals.filter_commands(planned, planner.clock.time_ms):
             try:
                 await self._commit_plan(planner, commands)

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.ledger.revisions import needs_revision
-from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.api.nodes import ProposeRequest, StateCheck
 from roundledger.protocol.entries import ActivateRevision
 from roundledger.protocol.replies import RequestError
 from roundledger.server.replica.cluster import Cluster
@@ -41,10 +41,12 @@ async def _is_release_common(cluster: Cluster, checker: StateChecker) -> bool:
     if checker.latest is None:
         return False
     own = checker.latest.check
-    for index in cluster.log.list_unsuspended_indexes():
-        if (name := cluster.replica_names[index]) != cluster.node_name:
-            request = StateCheckRequest(own.log_index)
-            check = await cluster.call_replica(name, GET_STATE_CHECK, request)
-            if check.layout_digest != own.layout_digest:
-                return False
+    for name in cluster.list_unsuspended_peers():
+        if not await has_same_release(cluster, name, own):
+            return False
     return True
+
+
+async def has_same_release(cluster: Cluster, peer_name: str, own: StateCheck) -> bool:
+    check = await cluster.call_replica(peer_name, GET_STATE_CHECK, StateCheckRequest(own.log_index))
+    return check.layout_digest == own.layout_digest

@@ -130,11 +130,9 @@ class StateChecker:
 
     async def _compare_with_peers(self, own: StateCheck) -> bool:
         """Return whether a majority of the unsuspended replicas of this release agrees."""
-        cluster = self._cluster
         if not is_intact(own):
             raise CorruptMemoryError(f"the digests of log_index={own.log_index} have changed")
-        unsuspended = [cluster.replica_names[i] for i in cluster.log.list_unsuspended_indexes()]
-        names = [name for name in unsuspended if name != cluster.node_name]
+        names = self._cluster.list_unsuspended_peers()
         voter_count, agreeing_count = len(names) + 1, 1
         differing: list[StateCheck] = []
         replies: asyncio.Queue[StateCheck | None] = asyncio.Queue()
