@@ -12,7 +12,9 @@
 **Fix.** A node records the device and inode of its data directory. Every operation on a name compares them first, and an opening also
 afterwards. On a difference it fails like a failing disk. If the new directory has a node's `identity.*`, the process replaces itself and starts on it.
 
-Restarting on any new directory was rejected: aggregators would then store updates below a bare mount point.
+Restarting on any new directory was rejected: aggregators would then store updates below a bare mount point. The same tester noted that an earlier
+failed mount leaves an `identity.*` there. So the old directory's file system must also still hold a parent of the path, as it does after a mount and
+does not after an unmount. A bind mount within one file system escapes that test.
 
 **Cost.** One or two `stat` calls per operation on a name. A node whose directory is deleted waits for its restart.
 

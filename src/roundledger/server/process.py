@@ -294,7 +294,7 @@ async def _watch_data_directory(disk: FileDisk) -> None:
     """Restart after a late mount. A bare mount point must take no data, so the node then waits."""
 
     def is_mounted_late() -> bool:
-        return disk.is_replaced() and any(disk.root.glob("identity.*"))
+        return disk.is_mounted_over() and any(disk.root.glob("identity.*"))
 
     while True:
         await asyncio.sleep(1)

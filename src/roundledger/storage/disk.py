@@ -266,6 +266,13 @@ class FileDisk:
             return not os.path.samestat(self._root.stat(), self._pinned_stat)
         return True
 
+    def is_mounted_over(self) -> bool:
+        """Like `is_replaced`, but false if the pinned directory's file system has left the path."""
+        with _translate_errors("inspect", self._root):
+            devices = (path.stat().st_dev for path in self._root.resolve().parents)
+            pinned = self._pinned_stat
+            return pinned is not None and self.is_replaced() and pinned.st_dev in devices
+
     def open_file(self, name: str, *, create: bool = False, is_cached: bool = True) -> File:
         path = self._resolve_path(name)
         with _translate_errors("open", path):
