@@ -26,7 +26,9 @@ groups:
         expr: max(roundledger_backlog_rounds / roundledger_backlog_bound_rounds) > 0.75
         for: 15m
       - alert: FakeInFinalRound
-        expr: max(roundledger_advisories_total) > max(roundledger_advisories_total offset 1h)
+        expr: >-
+          max(roundledger_advisories_total)
+          > (max(max_over_time(roundledger_advisories_total[7d] offset 1h)) or vector(0))
       - alert: ArchiveBehind
         expr: roundledger_aggregator_unarchived_final_rounds > 40
         for: 15m

@@ -1,0 +1,41 @@
+"""The alert rules and the deployment commands of docs/operations.md."""
+
+import json
+import re
+import shutil
+import subprocess
+
+import pytest
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool of Prometheus")
+@pytest.mark.parametrize(
+    ("samples", "evaluation_time", "is_firing"),
+    [
+        ("0x5 1x5", "10m", True),
+        ("1x10 _x60 1x20 2x20", "100m", True),
+        ("1x10 _x60 1x40", "100m", False),
+        ("0x10", "10m", False),
+    ],
+)
+def test_new_advisory_alerts_without_a_sample_from_an_hour_ago(
+    tmp_path, pytestconfig, samples, evaluation_time, is_firing
+):
+    expectation = {"eval_time": evaluation_time, "alertname": "FakeInFinalRound"}
+    case = {
+        "interval": "1m",
+        "input_series": [{"series": "roundledger_advisories_total", "values": samples}],
+        "alert_rule_test": [expectation | {"exp_alerts": [{}] * is_firing}],
+    }
+    rule_files = [str(pytestconfig.rootpath / "docs/alerts.yml")]
+    (tmp_path / "test.json").write_text(json.dumps({"rule_files": rule_files, "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.json"], check=True)
+
+
+def test_installed_files_are_synced_before_the_nodes_start(pytestconfig):
+    page = (pytestconfig.rootpath / "docs/operations.md").read_text()
+    blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
+    installations = [block for block in blocks if re.search("pip install|systemctl enable", block)]
+    assert len(installations) == 3
+    for block in installations:
+        assert block.partition("systemctl start")[0].endswith("\nsync\n")
