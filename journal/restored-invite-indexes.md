@@ -45,3 +45,5 @@ The test is `test_invite_continues_from_the_count_that_the_replicas_keep`. On re
 
 **No fix exists** if the last `invite` reached no replica, or if those replicas are restored or unreachable too. The command then reads the same bytes whether or not invites were lost.
 A harmless copy of a Llama run must get exactly the remaining indexes of its shuffle, and in the other history one of those is taken. A snapshot looks like no copy at all.
+
+A replacement replica gets the count only from the next `invite`, so replacing every replica also loses it. Copying it between replicas was not attempted.

@@ -10,4 +10,9 @@ the parent could be fetched any more.
 **Fix.** `hand-over` and `init --from` refuse the URL of the parent, or of an ancestor whose certificate they have, for another dataset, before the old run ends. Names with the dataset's root
 would need a new manifest, which released volunteers cannot read.
 
-**Test.** `test_a_successor_with_other_data_needs_another_mirror`. The refusal follows the tokenization, because an equal dataset may share the URL.
+**Test.** `test_a_successor_with_other_data_needs_another_mirror`.
+
+**An equal dataset cannot share the URL either.** An independent test of the operator's tools took a document down in the parent, and erased the mirror as documented. The successor had accepted
+a contribution that read it, which nobody could audit any more, so finality stopped. The opposite order would erase data that the parent's export needs. Every ancestor's URL is now refused.
+Runs that share one already cannot change it, and the owner erases a mirror by hand, so `data remove` says to remove the data in both first.
+That costs a second copy on the mirror. The test is `test_a_successor_with_the_same_data_needs_another_mirror`.

@@ -364,3 +364,15 @@ def test_overtaken_rotation_of_an_earlier_release_is_completed(tmp_path, later_c
         assert (key in list_keys(path)) == (later_command != "keys")
         beacon = read_order_file(rotation_path, Owner(path).run)[-1].body.action
         assert list_actions(path, orders.ReplaceBeacon).count(beacon) == (later_command is None)
+
+
+def test_a_confirmed_order_is_deleted_durably(tmp_path):
+    owner, synced_names = create_small_run(tmp_path, replica_count=1), {}
+
+    def record_names(directory):
+        synced_names[directory] = list(directory.glob("unconfirmed-*"))
+
+    with patch("roundledger.storage.system_calls.sync_directory", record_names):
+        owner.save_unconfirmed_order(owner.sign_order(orders.Pause()))
+        owner.delete_unconfirmed_order(orders.Pause())
+    assert synced_names[owner.directory.owner_path] == []

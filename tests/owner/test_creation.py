@@ -192,3 +192,8 @@ def test_creation_replaces_the_interrupted_attempt_of_an_earlier_release(tmp_pat
             (staging_path / "files" / name).rename(tmp_path / name)
     create_small_run(tmp_path, replica_count=1)
     assert not any(tmp_path.glob(".*incomplete"))
+
+
+def test_the_draft_of_a_hand_over_starts_no_unrelated_run(tmp_path):
+    with pytest.raises(ConfigurationError, match="hand-over"):
+        create_run(tmp_path, RunSettings(parent_order_count=0))

@@ -1,5 +1,6 @@
 """`export` changes only its own files, and succeeds only if the result replays."""
 
+import os
 import shutil
 
 import pytest
@@ -11,6 +12,7 @@ from roundledger.protocol.api.stripes import GET_UPDATES
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.disk import lock_directory
+from roundledger.storage.local_files import write_file
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
@@ -196,3 +198,9 @@ def test_first_export_refuses_the_linked_updates_of_another(finished_run, export
     (tmp_path / "second/updates").symlink_to(export_copy / "updates")
     with pytest.raises(ConfigurationError, match="is not empty"):
         finished_run.query_cluster(export_run, tmp_path / "second")
+
+
+def test_killed_writer_with_the_same_process_id_blocks_no_file(tmp_path):
+    (tmp_path / f".file.{os.getpid()}.tmp").touch()
+    write_file(tmp_path / "file", b"content")
+    assert (tmp_path / "file").read_bytes() == b"content"

@@ -41,7 +41,9 @@ _BytesOption = Annotated[
     list[str] | None,
     typer.Option("--bytes", help="The first and last byte in the dataset, such as 4096-6143."),
 ]
-_TextFieldOption = Annotated[str, typer.Option(help="The JSON key or Parquet column of the text.")]
+_TextFieldOption = Annotated[
+    str | None, typer.Option(help="The JSON key or Parquet column. Default: that of run.toml.")
+]
 
 
 @app.command("rounds")
@@ -49,7 +51,7 @@ def list_reading_rounds(
     directory: RunDirectoryArgument,
     documents: _DocumentsOption = None,
     byte_ranges: _BytesOption = None,
-    text_field: _TextFieldOption = "text",
+    text_field: _TextFieldOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the committed rounds that read the chunks of some documents."""
@@ -75,7 +77,7 @@ def exclude_data(
     directory: RunDirectoryArgument,
     documents: _DocumentsOption = None,
     byte_ranges: _BytesOption = None,
-    text_field: _TextFieldOption = "text",
+    text_field: _TextFieldOption = None,
     output: OutputOption = None,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
@@ -129,13 +131,18 @@ def remove_data(
     """Make the aggregators erase all excluded data. This cannot be undone."""
     from roundledger.owner.signing import Owner
 
-    Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
+    owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
     count = sum(len(item.host_indexes) for item in action.readers)
     if indexes := _query_planner(directory, lambda planner: planner.list_proof_indexes(action)):
         print_notes(
             f"Not erased: the ledger entries {', '.join(map(str, indexes))} judge contributions "
             "that read the data. If release 0.2.0 logged one, its fraud proof can hold the text."
+        )
+    if (shards := owner.run.manifest.recipe.shards) and shards.url:
+        print_notes(
+            f"Not erased: {shards.url}. If another run reads that mirror, run `data exclude` and "
+            "`data remove` there before you erase it, or that run can stop."
         )
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
     issue_order(directory, action, output, as_json)
@@ -148,21 +155,33 @@ def _parse_byte_range(text: str) -> range:
     return byte_range
 
 
+def _read_text_field(path: Path) -> str:
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.settings import RunSettings
+    from roundledger.storage.settings_files import read_settings
+
+    directory, model = RunDirectory(path), None
+    if directory.read_run().manifest.recipe.shards and directory.run_file_path.exists():
+        model = read_settings(directory.run_file_path, RunSettings).model
+    return model.text_field if model else "text"
+
+
 def _locate_chunks(
     directory: Path,
     documents: list[Path],
     range_texts: list[str],
-    text_field: str,
+    text_field: str | None,
     includes_erased: bool = False,
 ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
     if not (documents or range_texts):
         raise ConfigurationError("name the data with --document or --bytes")
     byte_ranges = list(map(_parse_byte_range, range_texts))
+    field_name = text_field or (_read_text_field(directory) if documents else "")
 
     async def locate_data(
         planner: TakedownPlanner,
     ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
-        ranges = await planner.locate_chunks(byte_ranges, documents, text_field, includes_erased)
+        ranges = await planner.locate_chunks(byte_ranges, documents, field_name, includes_erased)
         return ranges, planner.fingerprints
 
     return _query_planner(directory, locate_data)

@@ -137,6 +137,11 @@ def _write_run(
     directory.check_unused()
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
     settings.check_schedule()
+    if settings.parent_order_count is not None and not (predecessor or settings.parent):
+        raise ConfigurationError(
+            "`roundledger hand-over` drafted this run.toml; repeat that command, or delete "
+            "parent_order_count to start an unrelated run"
+        )
     parent, exclusions = None, None
     if settings.parent:
         parent_key = parse_public_key(settings.parent.owner_key, "parent.owner_key")

@@ -81,12 +81,11 @@ class ParentRun:
             )
 
     def check_mirror(self, recipe: Recipe) -> None:
-        """Every run names its shards alike, so other ones would replace the parent's."""
+        """Every run names its shards alike, and erases them in its own takedowns."""
         own, parents = (item.shards and item.shards.url for item in (recipe, self.recipe))
-        is_shared = own and parents and own.rstrip("/") == parents.rstrip("/")
-        if is_shared and recipe.dataset != self.recipe.dataset:
+        if own and parents and own.rstrip("/") == parents.rstrip("/"):
             raise ConfigurationError(
-                f"model.dataset_url={own} serves an earlier run, whose shards differ; "
+                f"model.dataset_url={own} serves an earlier run, which needs its own shards; "
                 "name another directory in the new run.toml"
             )
 

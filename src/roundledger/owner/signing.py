@@ -48,7 +48,7 @@ from roundledger.protocol.signatures import (
     verify_signature,
 )
 from roundledger.server.config import read_key_file, write_key_file
-from roundledger.storage.disk import lock_directory
+from roundledger.storage.disk import FileDisk, lock_directory
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 MAX_OPERATOR_CHARACTERS = 200
@@ -204,7 +204,7 @@ class Owner:
         write_order_file(self._get_unconfirmed_path(order.body.action), [order])
 
     def delete_unconfirmed_order(self, action: Action) -> None:
-        self._get_unconfirmed_path(action).unlink(missing_ok=True)
+        FileDisk(self.directory.owner_path).delete_file(self._get_unconfirmed_path(action).name)
 
     def list_unconfirmed_orders(self) -> list[Signed[Order]]:
         orders: list[Signed[Order]] = []

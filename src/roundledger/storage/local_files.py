@@ -2,6 +2,7 @@
 
 import glob
 import os
+import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -44,7 +45,8 @@ def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
 def replace_file(path: Path, *, is_secret: bool = False) -> Iterator[Path]:
     """Yield a file to write, which replaces `path` atomically and durably if the block succeeds."""
     disk = FileDisk(path.parent)
-    temporary_path = path.parent / f".{path.name}.{os.getpid()}.tmp"
+    # Not the process id, which a container repeats after a kill.
+    temporary_path = path.parent / f".{path.name}.{secrets.randbits(32)}.tmp"
     try:
         temporary_path.touch(0o600 if is_secret else 0o644, exist_ok=False)
         yield temporary_path

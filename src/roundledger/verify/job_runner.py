@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -20,7 +21,11 @@ import msgspec
 import psutil
 
 from roundledger.client.hash_seeds import HASH_SEED_COUNT, HASH_SEED_VARIABLE, select_hash_seed
-from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT, tune_garbage_collector
+from roundledger.network.runtime import (
+    SINGLE_THREAD_ENVIRONMENT,
+    read_memory_limit_bytes,
+    tune_garbage_collector,
+)
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.training.registry import is_built_in
@@ -45,6 +50,8 @@ MIN_REEXECUTED_COUNT = 400
 MAX_PROCESS_COUNT = 256
 # Jobs and results carry whole stripes. A larger model's kernels are long enough for threads.
 MAX_WORKER_WEIGHTS_BYTES = 32 * 1024 * 1024
+# A Llama's execution takes 5 to 10 times its weights, and the other tasks need memory too.
+EXECUTION_MEMORY_FACTOR = 16
 _JOB_DECODER = msgspec.msgpack.Decoder(
     SpanJob | SignatureJob | SumJob | UpdateDigestJob | ReexecutionJob | SlotJob
 )
@@ -73,6 +80,16 @@ def choose_process_count(
     return min(core_count, MAX_PROCESS_COUNT) if uses_processes else 0
 
 
+def choose_execution_count(recipe: Recipe, reexecute: bool) -> int:
+    """Return how many threads may execute a contribution at once."""
+    if (weights_bytes := WEIGHT_BYTES * recipe.parameter_count) <= MAX_WORKER_WEIGHTS_BYTES:
+        return sys.maxsize
+    if not reexecute:
+        return 1
+    limit = read_memory_limit_bytes() if sys.platform == "linux" else psutil.virtual_memory().total
+    return max(1, limit // (EXECUTION_MEMORY_FACTOR * weights_bytes))
+
+
 class JobRunner:
     """A context manager. Any thread may call `run_job`."""
 
@@ -80,6 +97,10 @@ class JobRunner:
         self, context: JobContext, process_count: int, reexecute: bool, hash_seed: int | None = None
     ) -> None:
         self.context = context
+        recipe = context.directory.run.manifest.recipe
+        self.max_execution_count = choose_execution_count(recipe, reexecute)
+        # A thread keeps some memory of its last execution, so the same few threads run them all.
+        self.execution_pool = ThreadPoolExecutor(self.max_execution_count)
         self._hash_seed = hash_seed
         self._seeded_runners: list[JobRunner] = []
         self._start_lock = Lock()
@@ -110,6 +131,7 @@ class JobRunner:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.execution_pool.shutdown()
         self._exit_stack.close()
 
     def run_job(self, job: Job[ResultT] | msgspec.Raw, result_type: type[ResultT]) -> ResultT:

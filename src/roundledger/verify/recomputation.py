@@ -4,9 +4,10 @@ Summing a round needs no earlier round, so many are summed at once. Only the opt
 waits for the stripe's previous state.
 """
 
-from collections.abc import Sequence
-from concurrent.futures import Future, wait
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -98,6 +99,7 @@ class Recomputation:
         self._program = program
         self._window = window
         self._runner = runner
+        self._executions: list[Future[None]] = []
         dataset = runner.context.dataset
         if isinstance(dataset, ShardedDataset):
             for shard_index in range(dataset.layout.shard_count):
@@ -165,12 +167,24 @@ class Recomputation:
             path.parent.mkdir(exist_ok=True)
             path.touch()
         return [
-            self._window.submit_task(self._reexecute_headers, headers, start, base, output_paths)
+            self._submit_execution(
+                partial(self._reexecute_headers, headers, start, base, output_paths)
+            )
             for start in range(0, len(headers), REEXECUTIONS_PER_TASK)
         ]
 
     def submit_verdict(self, log_index: int, verdict: Verdict, path: BasePath) -> None:
-        self._window.submit_task(self._verify_verdict, log_index, verdict, path, self._checkpoint)
+        task = partial(self._verify_verdict, log_index, verdict, path, self._checkpoint)
+        self._submit_execution(task)
+
+    def _submit_execution(self, task: Callable[[], None]) -> Future[None]:
+        """Block at the limit, because a waiting execution would hold a checkpoint of its own."""
+        pool = self._runner.execution_pool
+        future = self._window.submit_task(lambda: pool.submit(task).result())
+        self._executions = [item for item in (*self._executions, future) if not item.done()]
+        if len(self._executions) >= self._runner.max_execution_count:
+            wait(self._executions, return_when=FIRST_COMPLETED)
+        return future
 
     def _load_initial_stripe(self, stripe_index: int) -> _DerivedStripe:
         manifest = self._directory.run.manifest

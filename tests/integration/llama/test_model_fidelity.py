@@ -23,7 +23,7 @@ from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import load_default_text
 from tests.integration.llama.test_creation import read_tokens
 from tests.owner.test_hand_over import edit_run_file
-from tests.support.commands import run_failing, run_json, start_cluster
+from tests.support.commands import run_command, run_failing, run_json, start_cluster
 
 TEXT = load_default_text().decode()[:100_000]
 
@@ -248,3 +248,36 @@ def test_a_document_is_found_without_the_local_shards(path, tmp_path):
         expected = run_json(*arguments)
         shutil.rmtree(run_path / "shards")
         assert run_json(*arguments) == expected
+
+
+def create_edited_run(path, data_name, **settings):
+    run_json(
+        "init",
+        run_path := path.parent / "run",
+        "--model",
+        path,
+        "--data",
+        path / data_name,
+        "--draft",
+    )
+    edit_run_file(run_path, replica_count=1, **settings)
+    run_json("init", run_path)
+    return run_path
+
+
+def test_a_successor_with_the_same_data_needs_another_mirror(path, tmp_path):
+    run_path = create_edited_run(path, "text.txt", dataset_url="'https://mirror.invalid/data'")
+    with start_cluster(run_path):
+        assert "model.dataset_url" in run_failing("hand-over", run_path, tmp_path / "next")
+        run_json("data", "exclude", run_path, "--bytes", "0-99")
+        assert "another run" in run_command("data", "remove", run_path).stderr
+
+
+def test_a_takedown_reads_the_text_field_of_its_run(path, tmp_path):
+    row = {"text": TEXT[:200], "content": TEXT[:50_000]}
+    (path / "row.jsonl").write_text(json.dumps(row))
+    run_path = create_edited_run(path, "row.jsonl", text_field="'content'")
+    command = "data", "rounds", run_path, "--document", path / "row.jsonl"
+    with start_cluster(run_path):
+        excerpt, whole = (run_json(*command, "--text-field", name) for name in row)
+        assert run_json(*command) == whole != excerpt
