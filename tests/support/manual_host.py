@@ -85,6 +85,8 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield participation.SUBMIT_ORDER, participation.OrderRequest(signed)
     for signed in sign_statements(ownership.InviteClaim):
         yield ownership.CLAIM_INVITE, ownership.ClaimRequest(signed)
+    for signed in sign_wrongly(owner.key, ownership.IssuedInvites(7)):
+        yield ownership.EXCHANGE_INVITE_COUNT, ownership.IssuedInvitesMessage(signed)
     invite_key = derive_key("invite")
     invite = Invite(UNENROLLED_INDEX, True, False, invite_key.public_key)
     for signed in sign_wrongly(owner.key, invite):
