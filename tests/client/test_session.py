@@ -270,3 +270,36 @@ def test_one_replica_s_refusal_is_not_final(
     else:
         with pytest.raises(InvalidRequestError):
             loop.run_until_complete(call)
+
+
+def send_slowly(transport, durations_seconds):
+    """Each listed attempt moves bytes for that long. One with a negative duration then fails."""
+
+    async def call(node_name, *_, **options):
+        duration_seconds = next(durations_seconds.get(node_name, iter(())), 0)
+        for _ in range(abs(duration_seconds)):
+            progress_listener.get()(0)
+            await asyncio.sleep(1)
+        if duration_seconds <= 0:
+            raise UnavailableError("closed")
+        return Reply(Position(0, 0))
+
+    transport.call = call
+
+
+@pytest.mark.parametrize("durations_seconds", [[60], [-40, 60]])
+def test_transfer_that_moves_outlasts_the_retry_timeout(
+    loop, transport, session, durations_seconds
+):
+    session.retry_timeout_ms = 15_000
+    read_status(loop, session)  # With a latency sample, progress postpones no hedge.
+    send_slowly(transport, {"b": iter(durations_seconds)})
+    read_status(loop, session)
+
+
+def test_transfers_that_always_break_end_the_call(loop, transport, session):
+    session.retry_timeout_ms = 15_000
+    send_slowly(transport, {name: iter([-10] * 100 + [1]) for name in NAMES})
+    with pytest.raises(UnavailableError, match="closed"):
+        read_status(loop, session)
+    assert loop.time() < 60

@@ -281,3 +281,33 @@ def test_parallel_reads_return_after_an_outage(tmp_path, failure_seconds, round_
         assert all(map(dataset.has_chunk, indexes))
 
     SimulatedLoop().run(scenario())
+
+
+def test_burst_of_a_slow_link_does_not_restore_the_parallel_reads(tmp_path):
+    """The first record of each load is fast. The link then carries two within a timeout."""
+    spec = write_shards(tmp_path, [Random(0).randbytes(64 * SHARD_CHUNK_BYTES)], SHARDS)
+    mirror, dataset = (
+        ShardMirror("http://mirror.invalid", ShardLayout(spec, SHARDS)),
+        PartialDataset(spec),
+    )
+    sessions, start_times = set(), []
+
+    async def read_range(session, name, offsets):
+        if session in sessions:
+            start_times.append(start_time := asyncio.get_running_loop().time())
+            await asyncio.sleep(shard_mirror.READ_TIMEOUT_SECONDS)
+            if start_times.count(start_time) > 2:
+                raise UnavailableError("timeout")
+        sessions.add(session)
+        return (tmp_path / name).read_bytes()[offsets.start : offsets.stop]
+
+    async def scenario():
+        indexes = list(range(64))
+        for _ in range(4):
+            indexes = await mirror.add_chunks(dataset, indexes)
+            mirror.cancel_retry_delay()
+        return indexes
+
+    mirror._read_range = read_range
+    assert SimulatedLoop().run(scenario()) == []
+    assert mirror._reader_count <= 3

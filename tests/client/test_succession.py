@@ -377,3 +377,13 @@ def test_run_id_selects_a_predecessor(servers):
     assert servers.join_run(run_id=OLD_RUN.run_id) == OLD_RUN.run_id
     with pytest.raises(ConfigurationError, match="has not led to"):
         servers.join_run(run_id=SECOND.run_id)
+
+
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_successor_is_found_at_urls_that_have_moved_since_the_invite(servers, is_waiting):
+    urls_path = get_key_path(servers.directory, INVITATION).with_suffix(".urls")
+    write_record_file(urls_path, "node-urls", {"replica-0": URL_C})
+    servers.runs = {URL_C: FIRST}
+    if is_waiting:
+        assert servers.follow_successor()
+    assert servers.join_run() == FIRST.run_id

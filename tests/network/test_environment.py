@@ -5,6 +5,7 @@ import logging
 import os
 import socket
 import threading
+from base64 import b64encode
 from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
@@ -95,7 +96,7 @@ def test_name_keeps_its_address_during_an_outage_of_the_name_server(resolver):
 
 
 @asynccontextmanager
-async def start_tunnel(target_port, status):
+async def start_tunnel(target_port, status, context):
     """Yield the port of a CONNECT proxy that reaches only `target_port`, and the heads it saw."""
     heads = []
 
@@ -110,16 +111,16 @@ async def start_tunnel(target_port, status):
         writer.write(b"HTTP/1.1 %d X\r\n\r\n" % status)
         await asyncio.gather(copy_bytes(reader, target_writer), copy_bytes(target_reader, writer))
 
-    server = await asyncio.start_server(handle_connection, "127.0.0.1", 0)
+    server = await asyncio.start_server(handle_connection, "127.0.0.1", 0, ssl=context)
     with closing(server):
         yield server.sockets[0].getsockname()[1], heads
 
 
-def call_through_proxy(tmp_path, monkeypatch, setting, no_proxy="", status=200):
+def call_through_proxy(tmp_path, monkeypatch, setting, no_proxy="", status=200, context=None):
     async def scenario():
         async with (
             start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture,
-            start_tunnel(fixture.port, status) as (port, heads),
+            start_tunnel(fixture.port, status, context) as (port, heads),
         ):
             monkeypatch.setenv("https_proxy", setting.format(port=port))
             monkeypatch.setenv("no_proxy", no_proxy)
@@ -135,6 +136,25 @@ def test_client_tunnels_through_https_proxy(tmp_path, monkeypatch, setting):
     [head] = call_through_proxy(tmp_path, monkeypatch, setting)
     assert head.startswith(b"CONNECT 127.0.0.1:") and b"Proxy-Authorization: Basic YTpi" in head
     assert call_through_proxy(tmp_path, monkeypatch, setting, no_proxy="127.0.0.1") == []
+
+
+@pytest.mark.parametrize(("password", "encoding"), [("pä", "latin-1"), ("p€", "utf-8")])
+def test_proxy_password_need_not_be_ascii(tmp_path, monkeypatch, password, encoding):
+    [head] = call_through_proxy(tmp_path, monkeypatch, f"http://a:{password}@127.0.0.1:{{port}}")
+    assert b64encode(f"a:{password}".encode(encoding)) in head
+
+
+def test_proxy_with_tls_needs_a_certificate_of_the_system_roots(tmp_path, monkeypatch):
+    authority, setting = RunAuthority(RUN_ID, b"x" * 32), "https://127.0.0.1:{port}"
+    context = build_context(tmp_path, authority)
+    with pytest.raises(UnavailableError, match="certificate of the proxy"):
+        call_through_proxy(tmp_path, monkeypatch, setting, context=context)
+    (tmp_path / "roots.pem").write_bytes(authority.root_certificate)
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "roots.pem"))
+    assert call_through_proxy(tmp_path, monkeypatch, setting, context=context)
+    monkeypatch.setitem(globals(), "OWNER_SEED", b"x" * 32)  # The node has such a certificate too.
+    with pytest.raises(UnavailableError):
+        call_through_proxy(tmp_path, monkeypatch, setting, context=context)
 
 
 def test_proxy_errors_name_the_cause_but_not_the_password(tmp_path, monkeypatch):

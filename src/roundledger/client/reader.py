@@ -1,6 +1,8 @@
 """Typed reads of a run's ledger."""
 
+import operator
 from collections.abc import AsyncIterator
+from typing import TypeVar, cast
 
 from roundledger.client.session import Session
 from roundledger.protocol.api import reads
@@ -20,6 +22,13 @@ from roundledger.protocol.signatures import PublicKey
 
 ROUNDS_PER_PAGE = 100
 DEFAULT_FOLLOW_WAIT_MS = 2_000
+
+IntegerT = TypeVar("IntegerT", bound=int | None)
+
+
+def convert_integer(value: IntegerT) -> IntegerT:
+    """A caller's NumPy integer cannot be encoded, and can overflow."""
+    return cast(IntegerT, None if value is None else operator.index(value))
 
 
 class Reader:
@@ -56,18 +65,21 @@ class Reader:
         return await self.session.call_replica(GET_TAKEDOWNS, Empty())
 
     async def fetch_round(self, round_number: int, epoch: int | None = None) -> reads.RoundReply:
-        request = reads.RoundRead(RoundNumber(round_number), epoch=epoch)
+        request = reads.RoundRead(
+            RoundNumber(convert_integer(round_number)), epoch=convert_integer(epoch)
+        )
         return await self.session.call_replica(reads.GET_ROUND, request)
 
     async def list_rounds(
         self, first_round: int = 1, last_round: int | None = None, epoch: int | None = None
     ) -> list[reads.RoundSummary]:
         """Return consecutive rounds of one lineage: the first page pins the epoch for the rest."""
+        first_round, last_round = convert_integer(first_round), convert_integer(last_round)
         rounds: list[reads.RoundSummary] = []
         while last_round is None or first_round <= last_round:
             remaining_count = last_round - first_round + 1 if last_round else ROUNDS_PER_PAGE
             page_size = min(remaining_count, ROUNDS_PER_PAGE)
-            request = reads.RoundsRead(first_round, page_size, epoch=epoch)
+            request = reads.RoundsRead(first_round, page_size, epoch=convert_integer(epoch))
             reply = await self.session.call_replica(reads.LIST_ROUNDS, request)
             if not reply.rounds:
                 break
@@ -90,28 +102,33 @@ class Reader:
     async def fetch_participant(
         self, participant_index: ParticipantIndex
     ) -> reads.ParticipantReply:
-        request = reads.ParticipantRead(participant_index)
+        request = reads.ParticipantRead(convert_integer(participant_index))
         return await self.session.call_replica(reads.GET_PARTICIPANT, request)
 
     async def fetch_incidents(self, epoch: int | None = None) -> reads.IncidentsReply:
-        return await self.session.call_replica(reads.GET_INCIDENTS, Read(epoch=epoch))
+        return await self.session.call_replica(
+            reads.GET_INCIDENTS, Read(epoch=convert_integer(epoch))
+        )
 
     async def fetch_certificate(self, round_number: int | None = None) -> Certificate:
         """Return the unverified certificate of a final round, by default the latest."""
-        request = reads.CertificateRead(round_number)
+        request = reads.CertificateRead(convert_integer(round_number))
         return (await self.session.call_replica(reads.GET_CERTIFICATE, request)).certificate
 
     async def fetch_inclusion_proof(
         self, round_number: int, host_index: ParticipantIndex
     ) -> InclusionProof:
         """Return the unverified proof that a final round holds the contribution of a host."""
-        request = reads.InclusionRead(RoundNumber(round_number), host_index)
+        request = reads.InclusionRead(
+            RoundNumber(convert_integer(round_number)), convert_integer(host_index)
+        )
         return (await self.session.call_replica(reads.GET_INCLUSION_PROOF, request)).proof
 
     async def follow_entries(
         self, first_index: int = 1, last_index: int | None = None
     ) -> AsyncIterator[bytes]:
         """Yield encoded entries, for `apply_entry`, as they commit, up to `last_index` if given."""
+        first_index, last_index = convert_integer(first_index), convert_integer(last_index)
         end_digest: Digest | None = None
 
         def verify_continuation(reply: reads.EntriesReply) -> None:

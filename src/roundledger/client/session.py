@@ -8,6 +8,7 @@ import asyncio
 import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Sequence
+from functools import partial
 from random import Random
 from statistics import median_low
 from typing import Any, Generic, cast
@@ -49,6 +50,8 @@ DEADLINE_HEDGE_FRACTION = 1 / 3
 MAX_BUFFERED_CHUNKS = 8
 # After this many failed rebuilds, a node's `in_progress` counts as a failure too.
 MAX_FAILED_PREPARATIONS = 2
+# After this many broken transfers, a node's bytes no longer postpone the retry timeout.
+MAX_BROKEN_TRANSFERS = 2
 # One replica may hold a wrong value, so what a client cannot undo rests on this many.
 WITNESS_COUNT = 2
 # `export` records these objects as pruned, so half of a group must lack one before it is missing.
@@ -262,6 +265,10 @@ class _Call(Generic[RequestT, ReplyT]):
         # The nodes whose latest reply was `in_progress`, and one item per failure after such a one.
         self._preparing_names: set[str] = set()
         self._failed_preparations: list[str] = []
+        # The nodes whose current attempt has moved bytes, and one item per failure of such a one.
+        self._transferring_names: set[str] = set()
+        self._broken_transfers: list[str] = []
+        self._transfer_ms = -math.inf
         self._not_found_error: NotFoundError | None = None
         is_exported = endpoint.name in _EXPORT_ENDPOINT_NAMES
         self._needed_not_found_count = math.ceil(len(node_names) / 2) if is_exported else 1
@@ -377,6 +384,9 @@ class _Call(Generic[RequestT, ReplyT]):
 
     def _finish_failed_attempt(self, node_name: str, error: Exception) -> None:
         del self._attempts[node_name]
+        if node_name in self._transferring_names:
+            self._transferring_names.remove(node_name)
+            self._broken_transfers.append(node_name)
         try:
             self._handle_failure(node_name, error)
         except Exception as final_error:
@@ -395,6 +405,12 @@ class _Call(Generic[RequestT, ReplyT]):
         min_ms = max(self._session.min_hedge_ms, self._slow_latency_ms / 2)
         return min(self._hedge_ms, max(urgent_ms, min_ms))
 
+    def _record_progress(self, node_name: str, cap_delay_ms: float) -> None:
+        self._transferring_names.add(node_name)
+        if self._broken_transfers.count(node_name) < MAX_BROKEN_TRANSFERS:
+            self._transfer_ms = get_monotonic_ms() + cap_delay_ms
+        self._postpone_hedge(cap_delay_ms)
+
     def _postpone_hedge(self, cap_delay_ms: float) -> None:
         """A second transfer would only share this client's slow link with the first."""
         now_ms = get_monotonic_ms()
@@ -407,7 +423,7 @@ class _Call(Generic[RequestT, ReplyT]):
 
     async def _send_request(self, node_name: str) -> ReplyT:
         session, request = self._session, self._request
-        progress_listener.set(self._postpone_hedge)
+        progress_listener.set(partial(self._record_progress, node_name))
         wait_ms = max(0, math.ceil(self._wait_end_ms - get_monotonic_ms()))
         changes: dict[str, Any] = {}
         if getattr(request, "min_log_index", math.inf) < session.position.log_index:
@@ -486,7 +502,7 @@ class _Call(Generic[RequestT, ReplyT]):
             self._first_failure_ms = self._next_attempt_ms = now_ms
         else:
             elapsed_ms = now_ms - self._first_failure_ms
-            stalled_ms = min(elapsed_ms, now_ms - self._repair_ms)
+            stalled_ms = min(elapsed_ms, now_ms - max(self._repair_ms, self._transfer_ms))
             if session.retry_timeout_ms is not None and stalled_ms >= session.retry_timeout_ms:
                 raise self._build_timeout_error(elapsed_ms, error) from error
             backoff_ms = max(

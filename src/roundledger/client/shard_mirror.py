@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 
 import aiohttp
@@ -53,11 +53,20 @@ class ShardMirror:
         loop, indexes = asyncio.get_running_loop(), iter(chunk_indexes)
         if not chunk_indexes or loop.time() < self._retry_time:
             return chunk_indexes
-        start_time = loop.time()
+        start_time, reader_count, slowest_ms = loop.time(), self._reader_count, 1
+
+        def record_duration(duration_ms: int) -> None:
+            """Only the slowest read shows what a link carries after its initial burst."""
+            nonlocal slowest_ms
+            slowest_ms = max(slowest_ms, duration_ms)
+            record_count = int(1000 * READ_TIMEOUT_SECONDS / slowest_ms)
+            self._reader_count = min(MAX_PARALLEL_READS, max(reader_count, record_count))
+
         try:
             async with create_session(self._url, None) as session:
                 await run_concurrently(
-                    self._read_records(session, dataset, indexes) for _ in range(self._reader_count)
+                    self._read_records(session, dataset, indexes, record_duration)
+                    for _ in range(reader_count)
                 )
             self.outage = self.refusal = None
             self._reader_count = min(MAX_PARALLEL_READS, self._reader_count + 1)
@@ -67,12 +76,16 @@ class ShardMirror:
             self.outage = error if isinstance(error, UnavailableError) else None
             self.refusal = None if self.outage else error
             if self.outage and loop.time() - start_time > READ_TIMEOUT_SECONDS / 2:
-                self._reader_count = max(1, self._reader_count // 2)
+                self._reader_count = max(1, reader_count // 2)
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
 
     async def _read_records(
-        self, session: aiohttp.ClientSession, dataset: PartialDataset, indexes: Iterator[int]
+        self,
+        session: aiohttp.ClientSession,
+        dataset: PartialDataset,
+        indexes: Iterator[int],
+        record_duration: Callable[[int], None],
     ) -> None:
         for index in indexes:
             name, offsets = self._layout.locate_record(index)
@@ -80,9 +93,7 @@ class ShardMirror:
                 await asyncio.sleep(self._download_limit.reserve_delay(len(offsets)))
             start_ms = get_monotonic_ms()
             record = await self._read_range(session, name, offsets)
-            # The link carries at least this many records within the timeout.
-            record_count = int(1000 * READ_TIMEOUT_SECONDS / max(1, get_monotonic_ms() - start_ms))
-            self._reader_count = min(MAX_PARALLEL_READS, max(self._reader_count, record_count))
+            record_duration(get_monotonic_ms() - start_ms)
             dataset.add_chunk(self._layout.verify_record(index, record))
 
     async def _read_range(self, session: aiohttp.ClientSession, name: str, offsets: range) -> bytes:

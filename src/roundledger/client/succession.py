@@ -89,7 +89,8 @@ async def follow_successor(
             handover = latest
             continue
         with suppress(RoundledgerError):  # The successor may have taken the old run's URLs.
-            successor = await _claim_invite(invitation, key, _build_own_handover(invitation), None)
+            own_urls = await _build_own_handover(invitation, state_directory)
+            successor = await _claim_invite(invitation, key, own_urls, None)
             break
     await _save_with_retries(state_directory, invitation, successor, on_retry)
     return True
@@ -99,9 +100,8 @@ async def follow_successor(
 async def _connect_saved_run(
     invitation: Invitation, state_directory: Path
 ) -> AsyncIterator[Connection]:
-    urls_path = get_key_path(state_directory, invitation).with_suffix(".urls")
     async with connect_run(
-        list_replica_urls(invitation, await asyncio.to_thread(read_node_urls, urls_path)),
+        await _read_replica_urls(invitation, state_directory),
         invitation.owner_key,
         run_id=invitation.run_id,
         system_roots=invitation.system_roots,
@@ -170,7 +170,7 @@ class SuccessorWatcher:
         await self._check_other_runs()
 
     async def _check_own_urls(self) -> None:
-        own_urls = _build_own_handover(self._current)
+        own_urls = await _build_own_handover(self._current, self._state_directory)
         parents = filter(None, (self._current, self._predecessor))
         await run_concurrently(self._switch_run(item, own_urls, self._current) for item in parents)
 
@@ -240,8 +240,14 @@ class SuccessorWatcher:
             )
 
 
-def _build_own_handover(invitation: Invitation) -> HandOver:
-    return HandOver(invitation.replica_urls, system_roots=invitation.system_roots)
+async def _read_replica_urls(invitation: Invitation, state_directory: Path) -> list[str]:
+    urls_path = get_key_path(state_directory, invitation).with_suffix(".urls")
+    return list_replica_urls(invitation, await asyncio.to_thread(read_node_urls, urls_path))
+
+
+async def _build_own_handover(invitation: Invitation, state_directory: Path) -> HandOver:
+    urls = await _read_replica_urls(invitation, state_directory)
+    return HandOver(tuple(urls), system_roots=invitation.system_roots)
 
 
 def _is_paused(status: Status) -> bool:

@@ -2,11 +2,12 @@
 
 import asyncio
 import socket
+import ssl
 import urllib.request
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, cast
 
 import aiohttp
@@ -41,6 +42,7 @@ EXCHANGE_ERRORS = (OSError, aiohttp.ClientError, HttpProcessingError, DecodingEr
 class _ExchangeState:
     is_connected: bool = False
     is_cancelled: bool = False
+    is_verifying_proxy: bool = False
 
 
 _exchange_state: ContextVar[_ExchangeState] = ContextVar("exchange_state")
@@ -56,6 +58,19 @@ class _Connector(aiohttp.TCPConnector):
             raise asyncio.CancelledError
         state.is_connected = True
         return connection
+
+
+class _TlsProxyConnector(_Connector):
+    """aiohttp would verify the proxy with the server's context, which trusts only the owner."""
+
+    @cached_property
+    def _proxy_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context()
+
+    def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:
+        # Only the request to the proxy itself has no proxy.
+        _exchange_state.get().is_verifying_proxy = is_proxy = req.proxy is None
+        return self._proxy_context if is_proxy else super()._get_ssl_context(req)
 
 
 class _Resolver(AbstractResolver):
@@ -90,6 +105,10 @@ def _find_proxy(base_url: str) -> URL | None:
         raise ConfigurationError(message) from None
     if proxy.scheme not in ("http", "https") or not proxy.host:
         raise ConfigurationError(message)
+    credentials = proxy.user or "", proxy.password or ""
+    if max("".join(credentials), default="") > "\xff":  # aiohttp can send only Latin-1.
+        user, password = (text.encode().decode("latin-1") for text in credentials)
+        return proxy.with_user(user).with_password(password)
     return proxy
 
 
@@ -99,7 +118,8 @@ def create_session(base_url: str, trust: ServerTrust | None) -> aiohttp.ClientSe
     With `trust=None`, the server needs a certificate of a public authority.
     """
     proxy = _find_proxy(base_url)
-    connector = _Connector(
+    connector_class = _TlsProxyConnector if proxy and proxy.scheme == "https" else _Connector
+    connector = connector_class(
         ssl=get_client_context(trust) if trust and base_url.startswith("https") else True,
         limit=0,
         keepalive_timeout=MAX_IDLE_SECONDS,
@@ -212,6 +232,8 @@ class Exchange:
         match error:
             case aiohttp.ClientConnectorCertificateError():
                 cause = getattr(error.certificate_error, "verify_message", "")
+                if self._state.is_verifying_proxy:
+                    return f"the certificate of the proxy of HTTPS_PROXY is not trusted ({cause})"
                 return f"its TLS certificate is not trusted for this run ({cause})"
             case aiohttp.ClientHttpProxyError():
                 return f"the proxy of HTTPS_PROXY refused the tunnel with status {error.status}"

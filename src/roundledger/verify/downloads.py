@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.reader import Reader
+from roundledger.client.reader import Reader, convert_integer
 from roundledger.client.session import Session
 from roundledger.client.transfers import Download, Downloader
 from roundledger.protocol import entries
@@ -150,7 +150,7 @@ async def fetch_newest_certificate(
 
     A mirror may have only an old one. Then `list_unanswered_checks` of the result says so.
     """
-    plain = None
+    plain, round_number = None, convert_integer(round_number)
     if round_number is None:
         try:
             round_number = (await fetch_ledger_notice(session, run)).final_round or 1

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from roundledger.client.reader import Reader
+from roundledger.client.reader import Reader, convert_integer
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
@@ -52,6 +52,7 @@ class Selection:
     ancestors: AncestorSources = field(default_factory=AncestorSources)
 
     def __post_init__(self) -> None:
+        object.__setattr__(self, "round_number", convert_integer(self.round_number))
         if self.fully_verified and self.allow_non_final:
             raise ConfigurationError("--fully-verified excludes --allow-non-final")
 
