@@ -39,7 +39,8 @@ An upgrade of a dependency now stops the signing even if nothing more is loaded 
 Files outside Python packages, such as system libraries, are not compared. They are like any other difference between a host and the referee.
 
 **Open.** A script without `may_restart_process=True` must be started again by its user. A process cannot discard what a plug-in or its native code has kept, so continuing
-could convict it. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail.
+could convict it. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail. The same holds for a referee whose plug-in opened a file
+while it was missing. No attempt was made to restart it automatically.
 
 ## Tests
 

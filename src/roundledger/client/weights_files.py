@@ -63,7 +63,7 @@ class WeightsFiles:
         # By stripe index.
         self._saved_rounds: dict[int, int] = {}
         self._rewrite_due_ms: dict[int, int] = {}
-        self._saved_offsets: dict[int, tuple[Version, set[int]]] = {}
+        self._saved_offsets: dict[int, tuple[Version | None, set[int]]] = {}
 
     async def restore_stripes(self) -> None:
         """Fill the cache without a download: from the files, or else with the initial weights."""
@@ -113,13 +113,16 @@ class WeightsFiles:
         catch_up_bytes = round_count * get_delta_bytes(self._recipe, stripe_index)
         has_partial = stripe_index in self._saved_offsets
         is_due = has_partial or get_monotonic_ms() >= self._rewrite_due_ms.get(stripe_index, 0)
-        if is_due and catch_up_bytes >= MAX_CATCH_UP_FRACTION * values.nbytes:
-            self._rewrite_due_ms[stripe_index] = get_monotonic_ms() + MIN_REWRITE_INTERVAL_MS
-            await asyncio.to_thread(self._write_stripe, _Label(1, stripe_index, version), values)
-            self._saved_rounds[stripe_index] = version.round_number
-        if self._saved_offsets.pop(stripe_index, None):
-            name = self._format_name(stripe_index, "partial")
-            await asyncio.to_thread(self._disk.delete_file, name)
+        try:
+            if is_due and catch_up_bytes >= MAX_CATCH_UP_FRACTION * values.nbytes:
+                self._rewrite_due_ms[stripe_index] = get_monotonic_ms() + MIN_REWRITE_INTERVAL_MS
+                label = _Label(1, stripe_index, version)
+                await asyncio.to_thread(self._write_stripe, label, values)
+                self._saved_rounds[stripe_index] = version.round_number
+        finally:  # The partial file may hold the space that the stripe needs.
+            if self._saved_offsets.pop(stripe_index, None):
+                name = self._format_name(stripe_index, "partial")
+                await asyncio.to_thread(self._disk.delete_file, name)
 
     async def _save_partial(self, stripe_index: int, version: Version, download: Download) -> None:
         saved_version, offsets = self._saved_offsets.get(stripe_index, (None, set()))
@@ -138,6 +141,8 @@ class WeightsFiles:
                 segment.append(list(map(encode, records)))
 
         if new_offsets:
+            # A failed write leaves a file too.
+            self._saved_offsets.setdefault(stripe_index, (None, set()))
             await asyncio.to_thread(append_records)
             self._saved_offsets[stripe_index] = version, offsets.union(new_offsets)
 
