@@ -10,13 +10,13 @@
 **Cause.** `FileDisk` resolves each name from its root's path, so a process applied what it knew of one directory to another.
 
 **Fix.** A node records the device and inode of its data directory. Every operation on a name compares them first, and an opening also
-afterwards. On a difference it fails like a failing disk. If the new directory has a node's `identity.*`, the process replaces itself and starts on it.
+afterwards. On a difference it fails like a failing disk. The operator then restarts the node.
 
-Restarting on any new directory was rejected: aggregators would then store updates below a bare mount point. The same tester noted that an earlier
-failed mount leaves an `identity.*` there. So the old directory's file system must also still hold a parent of the path, as it does after a mount and
-does not after an unmount. A bind mount within one file system escapes that test.
+**What failed.** The first version restarted a node by itself if the new directory had an `identity.*`. But a start on a bare mount point leaves that file there, and
+soon a copy of the run. Another independent test mounted each machine late, and later unmounted all volumes. Every node restarted on its old copy, and ten rounds
+became final again with other checkpoints. Comparing devices told a mount from an unmount, but not for bind mounts within one file system. The restart was only a convenience, so it was removed.
 
-**Cost.** One or two `stat` calls per operation on a name. A node whose directory is deleted waits for its restart.
+**Cost.** One or two `stat` calls per operation on a name. A node whose directory is mounted late or deleted waits for its restart.
 
 **Limit.** A mount within the microseconds between the check and a deletion or renaming is noticed only afterwards.
 

@@ -7,7 +7,7 @@ from tests.integration.test_fork_procedure import REPLICA_NAMES, ForkedRun
 from tests.support.commands import create_small_run, list_orders, run_json
 
 
-def test_replicas_continue_on_data_directories_that_appear_after_their_start(tmp_path):
+def test_replicas_use_a_late_mount_only_after_their_restart(tmp_path):
     path = tmp_path / "run"
     create_small_run(path)
 
@@ -21,11 +21,16 @@ def test_replicas_continue_on_data_directories_that_appear_after_their_start(tmp
                 (tmp_path / f"empty-{name}").mkdir()
                 directory.symlink_to(tmp_path / f"empty-{name}")
             cluster.start_nodes(*REPLICA_NAMES)
+            run = ForkedRun(cluster, tmp_path)
             for name in REPLICA_NAMES:
-                await ForkedRun(cluster, tmp_path).wait_for_problem(name, "ledger_missing")
+                await run.wait_for_problem(name, "ledger_missing")
             for name, directory in directories.items():
                 (tmp_path / "link").symlink_to(tmp_path / f"volume-{name}")
                 (tmp_path / "link").replace(directory)
+            cluster.restart_nodes(REPLICA_NAMES[0])
+            for name in REPLICA_NAMES[1:]:
+                await run.wait_for_problem(name, "disk_failing")
+            cluster.restart_nodes(*REPLICA_NAMES[1:])
             await cluster.wait_until_ready()
             assert len(await asyncio.to_thread(list_orders, path)) == 1
 

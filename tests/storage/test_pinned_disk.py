@@ -1,7 +1,5 @@
 """A pinned disk never uses another directory that appears at its path."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from roundledger.storage.disk import DamagedRecordError, FileDisk, StorageError
@@ -30,11 +28,3 @@ def test_operation_fails_once_the_directory_is_replaced(tmp_path, use_disk, is_r
         use_disk(disk)
     assert not isinstance(caught.value, DamagedRecordError)
     assert not root.exists() if is_removed else (root / "log").read_bytes() == b"entries"
-
-
-@pytest.mark.parametrize("was_on_volume", [False, True])
-def test_unmount_does_not_count_as_a_late_mount(tmp_path, was_on_volume):
-    """An earlier failed mount may have left an old data directory below the mount point."""
-    disk = FileDisk(tmp_path / "data", is_pinned=True)
-    disk._pinned_stat = SimpleNamespace(st_dev=tmp_path.stat().st_dev + was_on_volume, st_ino=0)
-    assert disk.is_replaced() and disk.is_mounted_over() != was_on_volume

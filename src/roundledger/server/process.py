@@ -45,7 +45,7 @@ from roundledger.server.node import Node, NodeContext, RestartRequestedError
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
 from roundledger.server.watchdog import watch_event_loop
-from roundledger.storage.disk import FileDisk, StorageError, identify_file_system, lock_directory
+from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
 
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
@@ -257,7 +257,6 @@ async def _serve_node(
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),
             _track_connection_count(http_server),
-            _watch_data_directory(disk),
             context.constants.watch_values(),
             membership.constants.watch_values(),
             watch_event_loop(_restart_stalled_node),
@@ -288,19 +287,6 @@ async def _monitor_health(
                 )
             )
         await Prober(context, config.role, settings).run()
-
-
-async def _watch_data_directory(disk: FileDisk) -> None:
-    """Restart after a late mount. A bare mount point must take no data, so the node then waits."""
-
-    def is_mounted_late() -> bool:
-        return disk.is_mounted_over() and any(disk.root.glob("identity.*"))
-
-    while True:
-        await asyncio.sleep(1)
-        with suppress(OSError, StorageError):
-            if await asyncio.to_thread(is_mounted_late):
-                raise RestartRequestedError("its data directory has been replaced, as by a mount")
 
 
 async def _track_connection_count(server: HttpServer) -> None:

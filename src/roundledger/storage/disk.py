@@ -255,23 +255,12 @@ class FileDisk:
             _create_directory(self._root)
             self._pinned_stat = self._root.stat() if is_pinned else None
 
-    @property
-    def root(self) -> Path:
-        return self._root
-
     def is_replaced(self) -> bool:
         if self._pinned_stat is None:
             return False
         with suppress(MissingFileError), _translate_errors("inspect", self._root):
             return not os.path.samestat(self._root.stat(), self._pinned_stat)
         return True
-
-    def is_mounted_over(self) -> bool:
-        """Like `is_replaced`, but false if the pinned directory's file system has left the path."""
-        with _translate_errors("inspect", self._root):
-            devices = (path.stat().st_dev for path in self._root.resolve().parents)
-            pinned = self._pinned_stat
-            return pinned is not None and self.is_replaced() and pinned.st_dev in devices
 
     def open_file(self, name: str, *, create: bool = False, is_cached: bool = True) -> File:
         path = self._resolve_path(name)
@@ -331,7 +320,7 @@ class FileDisk:
     def _resolve_path(self, name: str) -> Path:
         if self.is_replaced():
             raise StorageError(
-                f"{self._root} has been replaced or removed; mount it, or restart the node"
+                f"{self._root} has been replaced or removed; mount it, and restart the node"
             )
         return self._root / name
 
