@@ -47,3 +47,6 @@ The test is `test_invite_continues_from_the_count_that_the_replicas_keep`. On re
 A harmless copy of a Llama run must get exactly the remaining indexes of its shuffle, and in the other history one of those is taken. A snapshot looks like no copy at all.
 
 A replacement replica gets the count only from the next `invite`, so replacing every replica also loses it. Copying it between replicas was not attempted.
+
+An independent test of this fix found a regression. Two computers with one decoder run had had separate ranges since the copy's jump. Both now continued from one count, so 600 of 600 indexes
+repeated when one was offline or both invited at once. A higher count proves that another copy exists, so it causes the jump too (`test_two_computers_keep_separate_ranges_of_invite_indexes`).

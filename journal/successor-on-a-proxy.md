@@ -13,3 +13,6 @@ The peer address would not do, because it can be private. A name for which the o
 
 An independent test of the operator's tools showed it behind nginx, and found that `amend keys` certified the named node for the proxy, so its own address failed verification.
 With `own_certificates`, a rotation now keeps the certified name unless the peer address has changed too (`test_rotation_certifies_a_renamed_machine_but_no_proxy`).
+
+Another test found a regression: in a restored directory, the owner corrects only `urls.toml`, and the draft took the new name for a proxy. It now assumes one only with `own_certificates`,
+without which no proxy of another name works. With that setting, the two cases have the same files, so the draft needs an edit.

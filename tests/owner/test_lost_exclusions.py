@@ -104,3 +104,14 @@ def test_an_exclusion_that_the_ledger_refuses_keeps_no_hashes(parent):
         result = run_command("data", "exclude", parent, "--bytes", f"4096-{len(TEXT) - 1}")
     assert "no training data" in result.stderr
     assert set(parent.glob("owner/*exclu*.bin")) == paths
+
+
+def test_the_chunks_of_a_lost_exclusion_without_hashes_refuse_successors(parent, tmp_path):
+    with start_lost_history(parent):
+        run_json("data", "exclude", parent, "--bytes", "9000-9009")
+    with start_cluster(parent):
+        options = *fetch_parent(parent, tmp_path / "checkpoint"), "--parent-directory", parent
+        assert "has excluded data" in run_failing("init", tmp_path / "next", *options)
+        assert "has excluded data" in run_failing("hand-over", parent, tmp_path / "new")
+        (tmp_path / "text").write_text(NEW_TEXT.replace(TEXT[9000:9010], ""))
+        run_json("hand-over", parent, tmp_path / "new")

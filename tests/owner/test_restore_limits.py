@@ -128,6 +128,14 @@ def test_invite_continues_from_the_count_that_the_replicas_keep(tmp_path, monkey
         (path / "nodes/replica-0/data/invite-count-1").write_bytes(b"damaged")
 
 
+def test_two_computers_keep_separate_ranges_of_invite_indexes(tmp_path):
+    original = create_small_run(tmp_path / "run", replica_count=1)
+    copy = Owner(shutil.copytree(tmp_path / "run", tmp_path / "copy"))
+    list_new_indexes(copy, 1)
+    original.raise_invite_count(copy.count_invites())
+    assert set(list_new_indexes(original, 600)).isdisjoint(list_new_indexes(copy, 600))
+
+
 def test_replicas_keep_only_the_invite_count_of_the_owner(tmp_path):
     owner = create_small_run(tmp_path, replica_count=1)
     request = IssuedInvitesMessage(derive_key("other").sign(owner.run.run_id, IssuedInvites(7)))

@@ -49,9 +49,9 @@ def test_draft_keeps_the_referees_and_the_machines_without_a_replica(tmp_path):
     assert urls == owner.directory.read_urls().urls
 
 
-@pytest.mark.parametrize("change", ["proxy", "peer_addresses", "certificates"])
+@pytest.mark.parametrize("change", ["proxy", "peer_addresses", "certificates", "urls"])
 def test_draft_follows_a_renamed_machine_but_no_proxy(tmp_path, change):
-    owner = create_small_run(tmp_path, machines=MACHINES)
+    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=change != "urls")
     paths = tmp_path.glob("nodes/*/node.toml") if change == "peer_addresses" else ()
     for path in (owner.directory.urls_path, *paths):
         path.write_text(path.read_text().replace("a.invalid", "other.invalid"))

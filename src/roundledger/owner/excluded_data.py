@@ -9,8 +9,9 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
-from roundledger.owner.excluded_documents import iterate_document_fingerprints
+from roundledger.owner.excluded_documents import iterate_document_fingerprints, read_applied_ranges
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprint, find_fingerprints
+from roundledger.owner.signed_removals import read_saved_digests
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
@@ -151,15 +152,22 @@ async def collect_chunks(
 
 
 async def fetch_excluded_data(
-    session: Session, manifest: Manifest, shards_path: Path | None = None
+    session: Session,
+    manifest: Manifest,
+    shards_path: Path | None = None,
+    owner_path: Path | None = None,
 ) -> ExcludedData | None:
+    """With `owner_path`, include the exclusions that a restored ledger has lost."""
     if manifest.format_version == 1:
         return None
     takedowns = await Reader(session).fetch_takedowns()
-    if not takedowns.exclusions:
-        return None
     chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
     indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
+    if owner_path:  # The chunks of a lost removal are erased, and have fingerprints.
+        applied = set(list_range_indexes(read_applied_ranges(owner_path)))
+        indexes = sorted(applied.difference(read_saved_digests(owner_path)).union(indexes))
+    if not indexes:
+        return None
     indexes = [index for index in indexes if not contains_chunk(removed.ranges, index)]
     downloader = Downloader(session, manifest)
     if absent := await collect_chunks(downloader, chunks, indexes, shards_path):

@@ -57,6 +57,14 @@ def save_applied_ranges(directory: Path, ranges: Sequence[ChunkRange]) -> None:
         write_record_file(path, _APPLIED_KIND, ranges)
 
 
+def read_applied_ranges(directory: Path) -> tuple[ChunkRange, ...]:
+    ranges: list[ChunkRange] = []
+    for location in (directory, directory.parent):
+        for path in location.glob(f"{_APPLIED_KIND}-*.bin"):
+            ranges += read_record_file(path, _APPLIED_KIND, list[ChunkRange])
+    return merge_ranges(ranges)
+
+
 def _read_records(directory: Path) -> dict[Path, _Documents]:
     paths = sorted(directory.glob("excluded-*.bin"))
     return {path: read_record_file(path, _FILE_KIND, _Documents) for path in paths}
@@ -65,11 +73,7 @@ def _read_records(directory: Path) -> dict[Path, _Documents]:
 def _select_records(
     directory: Path, excluded_ranges: Sequence[ChunkRange], *, is_applied: bool
 ) -> dict[Path, _Documents]:
-    ranges = list(excluded_ranges)
-    for location in (directory, directory.parent):
-        for path in location.glob(f"{_APPLIED_KIND}-*.bin"):
-            ranges += read_record_file(path, _APPLIED_KIND, list[ChunkRange])
-    applied = merge_ranges(ranges)
+    applied = merge_ranges((*excluded_ranges, *read_applied_ranges(directory)))
     return {
         path: record
         for path, record in _read_records(directory).items()

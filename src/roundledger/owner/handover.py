@@ -188,11 +188,13 @@ class Predecessor:
         actions = (order.body.action for order in orders)
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
         owner_path, shards_path = self.owner.directory.owner_path, self.owner.directory.shards_path
-        source = nullcontext(session), run.manifest, shards_path
+        source = nullcontext(session), run.manifest, shards_path, owner_path
         saved = set(read_fingerprints(owner_path))
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
-        if exclusions - successor.checked_exclusions:
-            if excluded := await fetch_excluded_data(session, run.manifest, shards_path):
+        if ancestry or exclusions - successor.checked_exclusions:
+            if excluded := await fetch_excluded_data(
+                session, run.manifest, shards_path, owner_path
+            ):
                 saved.update(excluded.list_document_fingerprints(owner_path))
                 for dataset in successor.datasets:
                     check = partial(excluded.check_dataset, dataset)

@@ -20,6 +20,7 @@ from roundledger.owner.excluded_data import (
 from roundledger.owner.excluded_documents import (
     describe_unlisted_record,
     iterate_document_fingerprints,
+    read_applied_ranges,
     read_unlisted_fingerprints,
 )
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
@@ -44,6 +45,7 @@ class _Ancestor:
     urls: Sequence[str]
     shards_path: Path | None = None
     revoked: frozenset[CertificateId] = frozenset()
+    owner_path: Path | None = None
 
     @asynccontextmanager
     async def open_session(self) -> AsyncIterator[Session]:
@@ -85,7 +87,8 @@ class ParentExclusions:
             self.saved.update(read_fingerprints(directory.owner_path))
         shards_path = directory.shards_path if directory else None
         revoked = directory.read_revocations() if directory else frozenset()
-        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, revoked)
+        owner_path = directory.owner_path if directory else None
+        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, revoked, owner_path)
         own = await self._ask_run(self._parent, is_required=bool(parent.urls))
         listed = own.exclusions if own else ()
         if is_incomplete := len(listed) < source.exclusion_count:
@@ -101,7 +104,7 @@ class ParentExclusions:
             ranges = merge_exclusions(listed)
             self.saved.update(iterate_document_fingerprints(directory.owner_path, ranges, chunks))
             unlisted = read_unlisted_fingerprints(directory.owner_path, ranges)
-            if own and not is_incomplete:
+            if listed and not is_incomplete:
                 self.notes += map(describe_unlisted_record, unlisted)
             else:
                 self._unlisted = unlisted
@@ -140,7 +143,7 @@ class ParentExclusions:
         if self._parent:
             checks.append((self._parent, partial(check_fingerprints, dataset, recipe, self.saved)))
         for run, check in checks:
-            source = run.open_session(), run.manifest, run.shards_path
+            source = run.open_session(), run.manifest, run.shards_path, run.owner_path
             with (
                 self._name_unlisted_records(),
                 ignore_chunk_matches(ignores_chunks, self.notes.append),
@@ -166,12 +169,15 @@ class ParentExclusions:
     async def _ask_run(self, run: _Ancestor, is_required: bool) -> ExcludedData | None:
         if run.manifest.format_version == 1:
             return None
+        applied = read_applied_ranges(run.owner_path) if run.owner_path else ()
         try:
             async with run.open_session() as session:
-                if not (await Reader(session).fetch_takedowns()).exclusions:
+                if not ((await Reader(session).fetch_takedowns()).exclusions or applied):
                     return None
                 is_required = True
-                excluded = await fetch_excluded_data(session, run.manifest, run.shards_path)
+                excluded = await fetch_excluded_data(
+                    session, run.manifest, run.shards_path, run.owner_path
+                )
         except RoundledgerError as error:
             subject = f"the data that run {run.run_id.hex()} has excluded: {error}"
             if is_required and not self.skips_failures:

@@ -9,11 +9,12 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.excluded_data import ExcludedDataError
+from roundledger.owner.excluded_documents import read_applied_ranges
 from roundledger.owner.fingerprints import Fingerprint, find_fingerprints, select_edge_digests
 from roundledger.owner.served_shards import ServedShards
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.takedowns import RemovedChunks, merge_exclusions
+from roundledger.protocol.takedowns import RemovedChunks, merge_exclusions, merge_ranges
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import Dataset, PartialDataset
 
@@ -23,6 +24,7 @@ async def check_unless_shared(
     connecting: AbstractAsyncContextManager[Session],
     manifest: Manifest,
     shards_path: Path | None,
+    owner_path: Path | None,
     saved: Iterable[Fingerprint],
 ) -> None:
     """Accept the chunks that `manifest`'s run has outside its exclusions, or `saved` as edges."""
@@ -36,7 +38,9 @@ async def check_unless_shared(
         if found and len(stored) == len(error.offsets):
             with suppress(RoundledgerError):
                 async with connecting as session:
-                    shared |= await _find_kept_copies(session, manifest, shards_path, found)
+                    shared |= await _find_kept_copies(
+                        session, manifest, shards_path, owner_path, found
+                    )
         if offsets := {item: start for item, start in error.offsets.items() if item not in shared}:
             raise ExcludedDataError(error.byte_count, offsets) from error
 
@@ -53,13 +57,17 @@ def ignore_chunk_matches(is_enabled: bool, report_note: Callable[[str], None]) -
 
 
 async def _find_kept_copies(
-    session: Session, manifest: Manifest, shards_path: Path | None, fingerprints: list[Fingerprint]
+    session: Session,
+    manifest: Manifest,
+    shards_path: Path | None,
+    owner_path: Path | None,
+    fingerprints: list[Fingerprint],
 ) -> set[Fingerprint]:
     local: Dataset = PartialDataset(manifest.recipe.dataset)
     if shards_path and manifest.recipe.shards:
         local = ShardedDataset(shards_path, local.spec, manifest.recipe.shards)
     kept = ServedShards(local, Downloader(session, manifest))
-    kept.removed = RemovedChunks(
-        merge_exclusions((await Reader(session).fetch_takedowns()).exclusions)
-    )
+    listed = merge_exclusions((await Reader(session).fetch_takedowns()).exclusions)
+    applied = read_applied_ranges(owner_path) if owner_path else ()
+    kept.removed = RemovedChunks(merge_ranges((*listed, *applied)))
     return await asyncio.to_thread(set, (item for item, _ in find_fingerprints(kept, fingerprints)))

@@ -324,10 +324,9 @@ class Owner:
         directory = self.directory
         with self.lock_files():
             stored, may_be_restored = self._read_counters(), self.may_be_restored()
-            known_index = max(stored.invite_count, min_index)
-            next_index = max(known_index, used.invite_count if used else 0)
+            next_index = max(stored.invite_count, min_index, used.invite_count if used else 0)
             is_copied = may_be_restored and not self._is_invite_count_original()
-            if is_copied or next_index > known_index:
+            if is_copied or next_index > stored.invite_count:
                 next_index += _draw_skipped_count(self.run.manifest.recipe.program)
             last_number = max(stored.order_count, used.order_count if used else 0)
             if signs_order:

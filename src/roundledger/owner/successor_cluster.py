@@ -38,7 +38,8 @@ def apply_deployment(
     )
     peers = {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
     for name in hosts.keys() & directory.read_urls().urls:
-        if hosts[name] not in peers:  # A proxy, unless the node is certified for that name.
+        # A proxy, unless the node is certified for that name.
+        if cluster.own_certificates and hosts[name] not in peers:
             hosts[name] = read_certified_host(directory, name) or hosts[name]
     cluster = _apply_hosts(cluster, hosts, peers, has_referee_orders)
     return replace(

@@ -1,5 +1,6 @@
 """`init --model` on the files that owners have."""
 
+import bz2
 import codecs
 import json
 import shutil
@@ -14,6 +15,7 @@ from tokenizers import Tokenizer
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.models.documents import read_documents
 from roundledger.owner.models.preparation import ModelPreparation
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
@@ -191,3 +193,9 @@ def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, mo
         read_tokens(directory.shards_path, directory.read_run().manifest.recipe)
     )
     assert decode_documents(model_path, tokens) == DOCUMENTS * 20
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="PyArrow's decompressor fails")
+def test_an_empty_stream_within_a_bz2_file_is_skipped(tmp_path):
+    (path := tmp_path / "a.txt.bz2").write_bytes(b"".join(map(bz2.compress, (b"a", b"", b"b"))))
+    assert ["".join(document) for document in read_documents(path, "text")] == ["ab"]
