@@ -17,3 +17,9 @@ so both histories may have confirmed orders and final rounds, and only the opera
 
 **Test.** `tests/integration/test_fork_procedure.py` follows each branch on real processes, with other commits in each history, and
 replays the result.
+
+## The new steps left out the archive
+
+An independent test of the servers, by a model that had not written the code, followed them in a run with an archive. One round later, every aggregator found the abandoned
+history's round there, and advised the restore that had just been done. The steps and the message now say which objects to move. They do not say "all later rounds", because the continued
+history may have archived one of those and deleted its local copies. The test is `tests/aggregator/test_archived_fork.py`.

@@ -40,7 +40,9 @@ class LedgerGuard:
         if last_round > ledger.state.final_round:
             raise self._build_error(
                 f"{holder} has final round {last_round}, but the replicas' ledger ends at "
-                f"final_round={ledger.state.final_round}"
+                f"final_round={ledger.state.final_round}",
+                holder,
+                last_round,
             )
         if last_round and (index := await store.history.find_index(last_round)):
             commit = store.stripe.extract_commit(await ledger.fetch_commit(last_round))
@@ -49,15 +51,26 @@ class LedgerGuard:
         self._problems.clear_problem("ledger_contradiction", subject=store.stripe.directory)
 
     def require_agreement(self, stored: StripeCommit, logged: StripeCommit, holder: str) -> None:
-        if stored.round_number == logged.round_number and stored.contradicts(logged):
+        number = stored.round_number
+        if number == logged.round_number and stored.contradicts(logged):
             raise self._build_error(
-                f"{holder} has another final round {stored.round_number} than the replicas' ledger"
+                f"{holder} has another final round {number} than the replicas' ledger",
+                holder,
+                number,
             )
 
-    def _build_error(self, description: str) -> LedgerContradictionError:
+    def _build_error(
+        self, description: str, holder: str, round_number: int
+    ) -> LedgerContradictionError:
+        advice = "restore this node from a backup that precedes it"
+        if holder == "the archive" and (archive := self._store.archive):
+            advice = (
+                f"stop the aggregators, and move {archive.format_key(round_number, '')} and every "
+                "round after the ledger's final_round out of the archive"
+            )
         message = (
             f"{description}; start the replicas on their original data directories. To abandon "
-            "that round instead, restore this node from a backup that precedes it"
+            f"that round instead, {advice}"
         )
         self.is_contradicted = True
         subject = self._store.stripe.directory
