@@ -195,7 +195,7 @@ def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, mo
     assert decode_documents(model_path, tokens) == DOCUMENTS * 20
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="PyArrow's decompressor fails")
+@pytest.mark.xfail(strict=True, raises=pyarrow.ArrowException, reason="its decompressor fails")
 def test_an_empty_stream_within_a_bz2_file_is_skipped(tmp_path):
     (path := tmp_path / "a.txt.bz2").write_bytes(b"".join(map(bz2.compress, (b"a", b"", b"b"))))
     assert ["".join(document) for document in read_documents(path, "text")] == ["ab"]
