@@ -21,7 +21,7 @@ passes to a call by name, that `Requires-Dist` names, or that the plug-in or ano
 removes the old `METADATA`, so it is noticed even if it only adds a file.
 
 A plug-in can keep a default that it took while a file was missing. A volunteer therefore signs nothing more in that process, even after an installation of the same
-release. `join` and `audit` restart themselves once all recorded packages have been the original ones for 5 s. That also ends the permanent stop of a volunteer
+release. `join` and `audit` restart themselves once the dependencies are the original ones and no package has changed for 5 s. That also ends the permanent stop of a volunteer
 that had read a file during such an installation. A referee continues without a restart, because new workers confirm its verdicts.
 
 **What failed.** The first restart raced with the next installation. In the case that installs one wheel eight times, a volunteer exited with "not installed",
@@ -31,9 +31,21 @@ A referee that held a replaced file also waited for a slot on which it and its w
 
 One test expected the signing to continue after a data file of an editable plug-in was overwritten. Nothing tells that from the bug, so that file moved to the test of native reads.
 
+## Five finds in this fix
+
+An independent test of the fix, by a model that had not written the code, found these on real processes.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| `git checkout` there and back during one computation convicted the host of an editable plug-in | An unlisted file with its original content was exempt, for the sake of caches that each process writes again | It needs a restart like any other. A cache that the import or the self-test writes is still exempt |
+| Installing an optional package convicted a plug-in that tests for it with `metadata.version` | Only an import revealed a new package | A new distribution that the source names is a change |
+| After an unrelated installation, one of the same wheel stopped `join` for good | The restart required every package to be unchanged | The new process inherits the names of the other changed packages, and stops if one becomes a dependency |
+| A file of an editable dependency, written again with the same bytes, stopped volunteers and referees for good | It had no digest | It is hashed at the start |
+| `join > log` beside a single module signed nothing | `log` is part of `logits` | A sibling counts only if a string ends with its whole name |
+
 ## Cost
 
-For a plug-in that imports NumPy and Numba, with 1,891 files, the start took 1.25 s of CPU time instead of 0.20 s, and a check 2.7 ms instead of 1.3 ms, in one measurement.
+For a plug-in that imports NumPy and Numba, with 1,891 files, the start took 2.1 s of CPU time instead of 0.20 s, and a check 2.3 ms instead of 1.3 ms, in one measurement.
 An upgrade of a dependency now stops the signing even if nothing more is loaded from it. Installing the same release costs a volunteer 5 to 10 s and a restart.
 
 Files outside Python packages, such as system libraries, are not compared. They are like any other difference between a host and the referee.

@@ -122,11 +122,48 @@ def test_files_that_an_editable_plugin_generates_stop_nothing(install_package):
     append_text(site / "toy/__init__.py", f"os.system('{command}')")
     guard = start_guard()
     subprocess.run(command, shell=True, check=True)
-    write_offset(site / "toy/offset.txt", 100)
     guard.verify_never_changed()
 
 
-def test_restart_is_safe_only_while_every_distribution_is_the_original(install_package):
+@pytest.mark.parametrize("file_name", ["toy/offset.txt", "toy_library/offset.txt"])
+def test_editable_file_that_was_changed_and_restored_needs_only_a_restart(
+    install_package, file_name
+):
+    site = install_package(LOADERS["toy_library/lazy.py"], has_record=False)
+    guard = start_guard()
+    for offset in (200, 100):
+        write_offset(site / file_name, offset)
+    guard.verify_unchanged()
+    with pytest.raises(VerificationError, match="before a restart"):
+        guard.verify_never_changed()
+    assert guard.read_restored_state()
+
+
+def test_single_module_depends_only_on_siblings_that_it_names(tmp_path, install_plugin):
+    install_plugin("100 + 0 * len('table') * len('logits')")
+    for name in ("log", "table"):
+        (tmp_path / "site" / name).touch()
+    guard = start_guard()
+    append_text(tmp_path / "site/log", "line")
+    guard.verify_never_changed()
+    append_text(tmp_path / "site/table", "row")
+    with pytest.raises(VerificationError, match="table has changed"):
+        guard.verify_unchanged()
+    forget_modules()
+
+
+def test_new_package_that_the_plugin_only_names_stops_the_signing(install_package):
+    site = install_package("__import__('importlib.metadata').metadata.version('Toy-Table')")
+    guard = start_guard()
+    install_distribution(site, "toy_table", TABLE_FILES)
+    with pytest.raises(VerificationError, match="toy_table has changed"):
+        guard.verify_unchanged()
+    assert guard.read_restored_state() is None
+    uninstall_distribution(site, "toy_table")
+    assert guard.read_restored_state()
+
+
+def test_restart_is_safe_only_while_every_dependency_is_the_original(install_package):
     site = install_package("__import__('toy_table').load()")
     install_distribution(site, "toy_table", TABLE_FILES)
     guard = start_guard()
@@ -142,6 +179,11 @@ def test_restart_is_safe_only_while_every_distribution_is_the_original(install_p
     assert guard.read_restored_state() is None
     install_distribution(site, "toy_table", TABLE_FILES)
     install_distribution(site, "toy_other", {"toy_other/__init__.py": ""})
+    changed_names = guard.read_restored_state().changed_names
+    (guard := ReleaseGuard("toy", changed_names)).verify_never_changed()
+    exec("import toy_other", vars(__import__("toy_table")))
+    with pytest.raises(VerificationError, match="toy_other has changed"):
+        guard.verify_unchanged()
     assert guard.read_restored_state() is None
 
 

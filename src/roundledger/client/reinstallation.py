@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import NoReturn
 
+from msgspec import json
+
 from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.hash_seeds import restart_command
 from roundledger.storage.dependency_monitor import InstallationState, read_installation_state
@@ -25,30 +27,32 @@ async def restart_when_restored(read_state: Callable[[], InstallationState | Non
         await asyncio.sleep(CHECK_INTERVAL_MS / 1000)
         state = await asyncio.to_thread(read_state)
         if state and state == previous_state:
-            restart_command(os.environ | {_STATE_VARIABLE: " ".join(state)})
+            restart_command(os.environ | {_STATE_VARIABLE: json.encode(state).decode()})
         previous_state = state
 
 
 @asynccontextmanager
-async def verify_restart(on_event: Callable[[ParticipantEvent], None]) -> AsyncIterator[None]:
+async def verify_restart(
+    on_event: Callable[[ParticipantEvent], None],
+) -> AsyncIterator[frozenset[str]]:
     """Restart once more if an installation has begun between such a restart and the block's end."""
+    if not (text := os.environ.pop(_STATE_VARIABLE, None)):
+        yield frozenset()
+        return
+    expected = json.decode(text, type=InstallationState)
+
+    def read_restored_state() -> InstallationState | None:
+        state = read_installation_state()._replace(changed_names=expected.changed_names)
+        return state if state.content_digest == expected.content_digest else None
 
     async def compare_states() -> None:
-        if not (text := os.environ.pop(_STATE_VARIABLE, None)):
-            return
-        expected = InstallationState(*text.split())
-
-        def read_restored_state() -> InstallationState | None:
-            state = read_installation_state()
-            return state if state.content_digest == expected.content_digest else None
-
-        if await asyncio.to_thread(read_installation_state) != expected:
+        if await asyncio.to_thread(read_restored_state) != expected:
             message = "packages have changed during the restart, so no result is signed"
             on_event(RequestFailed(f"{message}; restore them, or start again"))
             await restart_when_restored(read_restored_state)
 
     try:
-        yield
+        yield expected.changed_names
     except Exception:
         await compare_states()
         raise

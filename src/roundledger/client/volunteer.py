@@ -151,9 +151,11 @@ async def join_run(
                     f"{program_name!r} may depend on it; start it again"
                 )
             try:
-                async with verify_restart(on_event):
+                async with verify_restart(on_event) as changed_names:
                     resources = await _prepare_resources(run, node_urls, limits, device)
-                    guard = await asyncio.to_thread(create_release_guard, program_name)
+                    guard = await asyncio.to_thread(
+                        create_release_guard, program_name, changed_names
+                    )
                 break
             except (ConfigurationError, VerificationError):
                 # A hand-over is how a run changes its program, and this may be the next release.

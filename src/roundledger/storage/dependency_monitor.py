@@ -50,6 +50,8 @@ class InstallationState(NamedTuple):
 
     content_digest: str
     identity_digest: str
+    # Other packages that have changed since the user's start. None may become a dependency.
+    changed_names: frozenset[str] = frozenset()
 
 
 def read_installation_state() -> InstallationState:
@@ -62,17 +64,27 @@ class _Distribution(NamedTuple):
     identities: dict[str, FileIdentity]
     package_names: set[str]
     required_names: list[str]
+    content_digest: str
 
 
 class DependencyMonitor:
     """Dependencies are named by the plug-in's source, by `Requires-Dist` or by observed imports."""
 
-    def __init__(self, monitor: LoadMonitor, package_names: Collection[str], name: str) -> None:
+    def __init__(
+        self,
+        monitor: LoadMonitor,
+        package_names: Collection[str],
+        name: str,
+        changed_names: frozenset[str],
+    ) -> None:
         """`name` is that of the plug-in's distribution."""
         self._monitor = monitor
         self._lock = threading.Lock()
         # A late import can make any of these a dependency.
         self._unwatched = _read_distributions()
+        self._distributions = dict(self._unwatched)
+        self._inherited_changes = changed_names
+        self._named_packages = set(_iterate_named_packages(monitor.own_digests))
         self._providers: dict[str, set[str]] = defaultdict(set)
         for provider_name, distribution in self._unwatched.items():
             for package_name in distribution.package_names:
@@ -81,13 +93,14 @@ class DependencyMonitor:
         self._digests = monitor.recorded_digests | own_digests
         self._package_names: set[str] = set()
         self._unlisted_names: set[str] = set()
-        self._listed_paths: set[str] = set()
         # None: the file did not exist.
         self._identities: dict[str, FileIdentity | None] = {}
         # Data files, `RECORD` files and directories. A change of one starts a full comparison.
-        self._sentinels: dict[str, FileIdentity | None] = {}
+        self._sentinels: dict[str, FileIdentity | None] = {
+            str(item.locate_file("")): None for item in distributions()
+        }
         self._watch_distribution(_normalize_name(name))
-        for package_name in (*package_names, *_iterate_named_packages(monitor.own_digests)):
+        for package_name in (*package_names, *self._named_packages):
             self._watch_package(package_name, is_named=True)
         self.find_changed_file()
 
@@ -98,30 +111,47 @@ class DependencyMonitor:
         """
         with self._lock:
             self._watch_late_imports()
+            if names := self._inherited_changes & set(map(_normalize_name, self._package_names)):
+                return Path(min(names))
             sentinels = {path: _find_identity(path) for path in self._sentinels}
             if sentinels == self._sentinels:
                 return None
             for path, identity in self._list_replaced_files():
                 if identity and path.endswith(".py") and self._identities[path]:
                     continue  # `LoadMonitor` checks a module when it is loaded.
-                is_original = self._is_original(path)
-                # Each process that shares a package may write the same cache into it again.
-                if not is_original or path in self._listed_paths:
-                    self._monitor.replaced_path = self._monitor.replaced_path or Path(path)
-                if not is_original:
+                self._monitor.replaced_path = self._monitor.replaced_path or Path(path)
+                if not self._is_original(path):
                     return Path(path)
                 self._identities[path] = identity
+            if name := self._find_new_package():
+                self._monitor.replaced_path = self._monitor.replaced_path or Path(name)
+                return Path(name)
             self._sentinels = sentinels
             return None
 
     def read_restored_state(self) -> InstallationState | None:
-        """Return None unless a new process would load the files that this one started with."""
+        """Return None unless a new process would load the dependencies that this one began with."""
         state = read_installation_state()
-        if state.content_digest != _hash_contents(self._monitor.recorded_digests):
-            return None
         with self._lock:
             is_restored = all(self._is_original(path) for path, _ in self._list_replaced_files())
-        return state if is_restored else None
+        changed_names = self._inherited_changes.union(self._iterate_changed_names())
+        return state._replace(changed_names=changed_names) if is_restored else None
+
+    def _iterate_changed_names(self) -> Iterator[str]:
+        """Yield those of new, removed and upgraded distributions, and of their packages."""
+        current = _read_distributions()
+        for first, second in ((current, self._distributions), (self._distributions, current)):
+            for name, item in first.items():
+                if name not in second or second[name].content_digest != item.content_digest:
+                    yield from map(_normalize_name, (name, *item.package_names))
+
+    def _find_new_package(self) -> str | None:
+        """The plug-in may test for an optional package without importing it."""
+        names = {
+            _normalize_name(name) for name in self._named_packages if not self._providers[name]
+        }
+        names -= self._distributions.keys()
+        return min(names.intersection(self._iterate_changed_names()), default=None)
 
     def _list_replaced_files(self) -> list[tuple[str, FileIdentity | None]]:
         return [
@@ -143,16 +173,17 @@ class DependencyMonitor:
         for name in list(self._unlisted_names):
             if origin := get_imported_path(name):
                 # A module that no installer lists may be one that the plug-in has generated.
-                new_paths = read_recorded_digests().keys() - self._digests.keys()
+                new_paths = read_recorded_digests().keys() - self._monitor.recorded_digests.keys()
                 if (path := str(normalize_path(origin))) in new_paths:
                     self._watch_file(path, None)
+                    self._digests.pop(path, None)
                 self._unlisted_names.remove(name)
 
     def _watch_package(self, name: str, *, is_named: bool) -> None:
         if name in self._package_names or not is_third_party(name):
             return
         self._package_names.add(name)
-        for provider_name in self._providers[name]:
+        for provider_name in (*self._providers[name], _normalize_name(name)):
             self._watch_distribution(provider_name)
         if self._providers[name]:
             return
@@ -161,11 +192,12 @@ class DependencyMonitor:
             if is_named or self._monitor.is_installed(name, root.parent):
                 for path in _iterate_unlisted_files(root, import_times.get(name, math.inf)):
                     self._watch_file(str(path), _find_identity(str(path)))
+                    if str(path) not in self._digests and os.access(path, os.R_OK):
+                        self._digests[str(path)] = hash_file(path)
 
     def _watch_distribution(self, name: str) -> None:
         if not (distribution := self._unwatched.pop(name, None)):
             return
-        self._listed_paths.update(distribution.identities)
         for path, identity in distribution.identities.items():
             self._watch_file(path, identity)
         for package_name in distribution.package_names:
@@ -207,7 +239,7 @@ def _read_distributions() -> dict[str, _Distribution]:
         name = _normalize_name(str(distribution.metadata.json.get("name")))
         if name in result or name == "roundledger":
             continue
-        paths = list(_select_released_files(read_record(distribution)))
+        paths = list(_select_released_files(digests := read_record(distribution)))
         prefix = f"{normalize_path(str(distribution.locate_file('')))}{os.sep}"
         top_names = {path.removeprefix(prefix).partition(os.sep)[0] for path in paths}
         metadata_names = {item for item in top_names if item.endswith((".dist-info", ".pth"))}
@@ -219,6 +251,7 @@ def _read_distributions() -> dict[str, _Distribution]:
             {path: identity for path in paths if (identity := _find_identity(path))},
             {item.partition(".")[0] for item in top_names - metadata_names} - {""},
             list(map(_normalize_name, requirements)),
+            _hash_contents(digests),
         )
     return result
 
@@ -234,7 +267,7 @@ def _iterate_named_packages(paths: Collection[Path]) -> Iterator[str]:
                     case (
                         ast.ImportFrom(module=str(name), level=0)
                         | ast.Call(args=[ast.Constant(value=str(name)), *_])
-                    ) if name.replace(".", "_").isidentifier():
+                    ) if re.sub("[.-]", "_", name).isidentifier():
                         yield name.partition(".")[0]
 
 
@@ -254,8 +287,8 @@ def _iterate_unlisted_files(root: Path, import_ns: float) -> Iterator[Path]:
     """
     paths = [root, *root.rglob("*")]
     if root.is_file():  # Its directory may hold anything, such as logs.
-        source = root.read_bytes()
-        paths += (path for path in root.parent.iterdir() if os.fsencode(path.name) in source)
+        literals = set(re.findall(rb"(?<=['\"/])[^'\"/\0\n]+(?=['\"\0])", root.read_bytes()))
+        paths += (path for path in root.parent.iterdir() if os.fsencode(path.name) in literals)
     for path in paths:
         names = path.relative_to(root.parent).parts
         is_hidden = any(name.startswith((".", CACHE_DIRECTORY_NAME)) for name in names)

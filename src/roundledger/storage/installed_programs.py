@@ -69,7 +69,7 @@ class ReleaseChangedError(VerificationError):
 class ReleaseGuard:
     """Detects an installation during a run, whose files an imported plug-in could load late."""
 
-    def __init__(self, program_name: str) -> None:
+    def __init__(self, program_name: str, changed_names: frozenset[str] = frozenset()) -> None:
         self._program_name = program_name
         self._distribution = _find_entry_point(program_name).dist
         self._package_names = _list_package_names(program_name)
@@ -78,7 +78,9 @@ class ReleaseGuard:
             self._has_changed = has_release_changed(program_name)
             self._monitor = LoadMonitor(self._package_names)
             name = self._distribution and self._distribution.metadata.json.get("name")
-            self._dependencies = DependencyMonitor(self._monitor, self._package_names, str(name))
+            self._dependencies = DependencyMonitor(
+                self._monitor, self._package_names, str(name), changed_names
+            )
 
     def verify_unchanged(self) -> None:
         """After one change this always raises, because the process keeps what it has loaded.
@@ -121,7 +123,7 @@ class ReleaseGuard:
                 (self._has_changed or self._monitor.get_suspect_file())
                 and self._read_files() == self._expected_files
                 and not self._dependencies.find_changed_file()
-                and self._monitor.are_loaded_files_restored()
+                and self._monitor.is_loaded_file_restored()
             ):
                 return self._dependencies.read_restored_state()
         return None
@@ -154,8 +156,10 @@ def _find_entry_point(program_name: str) -> EntryPoint:
     raise VerificationError(f"program {program_name!r} is not installed, so no result is signed")
 
 
-def create_release_guard(program_name: str) -> ReleaseGuard | None:
-    return None if is_built_in(program_name) else ReleaseGuard(program_name)
+def create_release_guard(
+    program_name: str, changed_names: frozenset[str] = frozenset()
+) -> ReleaseGuard | None:
+    return None if is_built_in(program_name) else ReleaseGuard(program_name, changed_names)
 
 
 def _has_package_changed(program_name: str, package_name: str) -> bool:

@@ -111,9 +111,8 @@ class LoadMonitor:
         """Return a file of which this process may hold another version, or a default."""
         return self._changed_path or self.replaced_path
 
-    def are_loaded_files_restored(self) -> bool:
-        module_paths = map(normalize_path, list_replaced_modules().values())
-        return not any(map(self._has_changed, (*module_paths, *self._loaded_paths)))
+    def is_loaded_file_restored(self) -> bool:
+        return not (self._changed_path and self._has_changed(self._changed_path))
 
     def observe_access(self, path: Path, caller_names: set[str], is_write: bool) -> None:
         is_import = "importlib._bootstrap" in caller_names
