@@ -187,6 +187,42 @@ def test_restart_is_safe_only_while_every_dependency_is_the_original(install_pac
     assert guard.read_restored_state() is None
 
 
+@pytest.mark.parametrize("file_name", LOADERS)
+def test_volunteer_may_restart_once_the_same_release_is_back(tmp_path, install_package, file_name):
+    site, guard = install_package(LOADERS[file_name]), start_guard()
+    backup = site.rename(tmp_path / "backup")
+    with pytest.raises(VerificationError, match="'toy' is not installed"):
+        guard.verify_never_changed()
+    assert guard.read_restored_state() is None
+    shutil.copytree(backup, site, copy_function=shutil.copy)
+    os.truncate(site / file_name, 3)
+    assert guard.read_restored_state() is None
+    write_offset(site / file_name, 100)
+    with pytest.raises(VerificationError, match="before a restart"):
+        guard.verify_never_changed()
+    ReleaseGuard("toy", guard.read_restored_state().changed_names).verify_never_changed()
+
+
+@pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "partly written"])
+def test_volunteer_signs_again_once_the_same_release_is_back(tmp_path, install_package, is_removed):
+    site = install_package(" and ".join(LOADERS.values()))
+    own_site = shutil.copytree(site, tmp_path / "volunteer-site")
+    owner = create_toy_run(path := tmp_path / "run", host_count=1)
+    with start_cluster(path), ExitStack() as stack:
+        with patch.dict("os.environ", PYTHONPATH=str(own_site)):
+            volunteer = stack.enter_context(start_volunteer(path, owner))
+        wait_for_finality(path, 1)
+        if is_removed:
+            shutil.rmtree(own_site)
+        else:
+            os.truncate(own_site / "toy/offset.txt", 3)
+        read_until(volunteer, b"no result is signed")
+        (tmp_path / "trigger").touch()
+        head_round = wait_for_finality(path, 1)["head_round"]
+        shutil.copytree(site, own_site, copy_function=shutil.copy, dirs_exist_ok=True)
+        assert wait_for_finality(path, head_round + 3)["conviction_count"] == 0
+
+
 def read_until(volunteer, phrase):
     assert any(phrase in line for line in volunteer.stdout)
 
