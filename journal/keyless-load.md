@@ -53,8 +53,8 @@ The other seven eighths are never displaced, so a real overload still makes prog
 **Cost.** About 170 bytes per POST. Clients without a credential get three quarters of the limits on bodies, and wait behind the others
 in an overload. Small replies can exceed `max_small_body_bytes` by an eighth.
 
-**Open.** A body of over 2 KiB without a credential can still be delayed: that of a volunteer of 0.2.0, or a large order, whose
-signer may be offline. No node can tell it from a stranger's before it has arrived. Enough enrolled keys can also hold the last
+**Open.** A body of over 2 KiB without a credential can still be delayed: that of a volunteer of 0.2.0, or [a large order](large-orders-behind-slow-senders.md) whose
+signer is offline. No node can tell it from a stranger's before it has arrived. Enough enrolled keys can also hold the last
 quarter, until the owner revokes them.
 
 **Tests.** Those from `test_slow_senders_at_many_addresses_leave_room_for_an_upload` to

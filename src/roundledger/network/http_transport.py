@@ -70,7 +70,7 @@ class HttpTransport:
         download_bytes_per_second: float | None = None,
     ) -> None:
         self.run_id = run_id
-        self._credential = credential
+        self.credential = credential
         self.node_urls: dict[str, str] = {}
         self._alternative_urls: dict[str, str] = {}
         self._answered_urls: set[str] = set()
@@ -184,8 +184,8 @@ class HttpTransport:
         method, target, headers, body = _build_request(route, request)
         if self.run_id:
             headers[RUN_HEADER] = self.run_id.hex()
-        if self._credential and method == "POST":
-            headers[CREDENTIAL_HEADER] = self._credential
+        if self.credential and method == "POST":
+            headers[CREDENTIAL_HEADER] = self.credential
         try:
             async with exchange.timeout:
                 response = await exchange.send_request(

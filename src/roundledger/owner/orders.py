@@ -5,6 +5,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from roundledger.client.session import Session
+from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.signing import Owner
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
@@ -15,6 +16,7 @@ from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate,
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.protocol.upload_credentials import OWNER_INDEX, format_credential
 from roundledger.server.config import NodeDirectory
 
 # It has no effect but that of every order: none with a lower number applies afterwards.
@@ -191,6 +193,8 @@ async def issue_actions(
     sign_order: Callable[[Action], Signed[Order]] | None = None,
 ) -> list[Signed[Order]]:
     """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
+    if isinstance(session.transport, HttpTransport):
+        session.transport.credential = format_credential(owner.run.run_id, OWNER_INDEX, owner.key)
     last_number = await skip_used_numbers(session, owner)
     # A replica that lacks these would let the next order supersede them.
     for invite in NodeDirectory(owner.directory.owner_path).read_inherited_invites().values():

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import MAX_INTEGER, decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import ParticipantField, ParticipantIndex
 from roundledger.protocol.signatures import (
@@ -14,6 +14,9 @@ from roundledger.protocol.signatures import (
     Statement,
     verify_signature,
 )
+
+# In a credential, this index stands for the owner.
+OWNER_INDEX = ParticipantIndex(MAX_INTEGER)
 
 KeyLookup = Callable[[ParticipantIndex], PublicKey | None]
 

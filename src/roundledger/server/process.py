@@ -33,6 +33,7 @@ from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.upload_credentials import OWNER_INDEX
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
@@ -176,6 +177,8 @@ def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Sett
 
 def _find_active_key(node: Node, participant_index: ParticipantIndex) -> PublicKey | None:
     state = node.state
+    if participant_index == OWNER_INDEX:
+        return state.manifest.owner_key
     is_active = (
         participant_index in state.active_hosts or participant_index in state.active_auditors
     )
