@@ -30,7 +30,8 @@ The first version asked an exhausted chain for values beyond its end, and so sto
 It also renewed before every other entry, even with no draw due. In `tests/integration/test_fake_independence.py`, where the leader crashes at each new command, one run
 then had 300 crash points instead of 174. A renewal now only replaces a planned draw, which gave 234 (one run each).
 
-**Cost.** At most one entry per start of a replica, which `export` and `replay` of earlier builds cannot read, and a new layout of the state. Replay now shows that
+**Cost.** At most one entry per start of a replica, which `export` and `replay` of earlier builds cannot read, and a new layout of the state. If all replicas are
+upgraded first, the run waits with `ledger_unreadable` until the aggregators and referees are too. Replay now shows that
 the draws follow a chain to which the leader had committed, not the owner, so a lying leader could try many chains. That objection had kept this bug open. But servers are
 trusted not to lie, and one that does gains more by telling its colluders the secrets, which replay never showed.
 
