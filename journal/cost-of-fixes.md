@@ -57,4 +57,15 @@ Two wrong guesses: the hosts' reads of exclusions were rare here, because the ho
 lost twelve rounds in a row had only drawn a straggler's time of 314 s. Giving the second execution the priority of a dispute was
 tried with 66 hosts on a loaded machine, where two seeds resolved nothing, and was not kept.
 
-The rollback benchmark and 6,000 hosts were not measured again.
+## Rollback
+
+`python -m benchmarks.rollback --client-processes 12` and the round benchmark ran alternately on such a machine, without a warm-up.
+The host was contended in the runs marked *.
+
+| Commit | Rollback of four rounds, s | Median round, s |
+|---|---|---|
+| df44774 | 3.06, 4.06*, 3.21 | 0.374, 0.419*, 0.339 |
+| 9d98711 | 3.29*, 3.31, 4.75* | 0.388*, 0.409, 0.823* |
+
+Both medians are inside the range of the released code. `benchmarks.scale` ran in the same comparison and gave no figure: a limit of 420 s
+ended five runs during their final checks, and the last found the disk full, probably with their files.
