@@ -14,3 +14,7 @@ The successor's check therefore also covers its files as they are, and as earlie
 In an earlier run, a copy that mixes line ends is found only from a file that mixes them alike.
 
 **Tests.** `tests/owner/test_line_ends.py`.
+
+**Open.** An independent test of this fix converted the corpus to LF after an earlier release had hashed a document with CR, and the successor accepted it, as before.
+The hash does not tell which line ends had a CR, so no general fix exists. Searching for all CR or all CR LF would cover a part, and was not attempted.
+Repeating `data exclude --document` records the new hash. `test_an_earlier_hash_with_a_cr_matches_the_converted_text` is expected to fail.

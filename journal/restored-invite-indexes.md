@@ -50,3 +50,8 @@ A replacement replica gets the count only from the next `invite`, so replacing e
 
 An independent test of this fix found a regression. Two computers with one decoder run had had separate ranges since the copy's jump. Both now continued from one count, so 600 of 600 indexes
 repeated when one was offline or both invited at once. A higher count proves that another copy exists, so it causes the jump too (`test_two_computers_keep_separate_ranges_of_invite_indexes`).
+
+That test also found that `revoke` called a lost invite never issued, and that `hand-over` passed the old count on. Both now ask the replicas (`test_commands_know_the_invites_of_another_computer`).
+
+**Open.** Two directories of a Llama or plug-in run that invite at the same moment get the same indexes. A fix needs a reservation by a quorum, which was not attempted.
+`test_concurrent_invites_of_two_llama_directories_differ` is expected to fail.

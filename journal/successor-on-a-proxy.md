@@ -16,3 +16,4 @@ With `own_certificates`, a rotation now keeps the certified name unless the peer
 
 Another test found a regression: in a restored directory, the owner corrects only `urls.toml`, and the draft took the new name for a proxy. It now assumes one only with `own_certificates`,
 without which no proxy of another name works. With that setting, the two cases have the same files, so the draft needs an edit.
+That stays **open**, and `test_draft_follows_a_rename_that_only_the_urls_record` is expected to fail. Asking the nodes for their peer addresses was not attempted.

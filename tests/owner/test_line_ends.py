@@ -3,7 +3,9 @@
 import pytest
 
 from roundledger.owner.creation import create_run, read_text
+from roundledger.owner.fingerprints import build_fingerprint, find_fingerprints
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.training.dataset import WholeDataset
 from tests.owner.test_hand_over import TEXT, fetch_parent
 from tests.support.commands import run_command, run_failing, run_json, start_cluster
 
@@ -40,3 +42,9 @@ def test_data_with_a_stored_cr_is_recognized(tmp_path, stored_end, source_end):
         assert "excluded data" in run_failing("hand-over", path, tmp_path / "new")
         report = run_json("data", "rounds", path, "--document", tmp_path / "document")
     assert len(report["chunks"]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash hides where the CR was")
+def test_an_earlier_hash_with_a_cr_matches_the_converted_text():
+    fingerprint = build_fingerprint((document := b"\n".join(LINES)).replace(b"\n", b"\r", 1))
+    assert any(find_fingerprints(WholeDataset(PADDING + document), [fingerprint]))

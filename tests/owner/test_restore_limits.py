@@ -136,6 +136,23 @@ def test_two_computers_keep_separate_ranges_of_invite_indexes(tmp_path):
     assert set(list_new_indexes(original, 600)).isdisjoint(list_new_indexes(copy, 600))
 
 
+@expect_failure("the replicas' count reserves no index")
+def test_concurrent_invites_of_two_llama_directories_differ(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.signing._draw_skipped_count", lambda program: 0)
+    path = create_small_run(tmp_path / "run", replica_count=1).directory.path
+    copy, reports = shutil.copytree(path, tmp_path / "copy"), []
+
+    def invite_from_copy(owner):
+        if owner.directory.path == path:
+            reports.append(run_json("invite", copy))
+
+    monkeypatch.setattr(Owner, "save_invite_count", invite_from_copy)
+    with start_cluster(path):
+        shutil.copy(path / "ephemeral-urls.toml", copy / "urls.toml")
+        indexes = run_json("invite", path)["participant_indexes"]
+    assert indexes != reports[0]["participant_indexes"]
+
+
 def test_replicas_keep_only_the_invite_count_of_the_owner(tmp_path):
     owner = create_small_run(tmp_path, replica_count=1)
     request = IssuedInvitesMessage(derive_key("other").sign(owner.run.run_id, IssuedInvites(7)))

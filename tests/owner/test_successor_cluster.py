@@ -70,3 +70,12 @@ def test_rotation_certifies_a_renamed_machine_but_no_proxy(tmp_path, is_proxy):
     rotate_node_keys(owner, "aggregator-0")
     expected = "a.invalid" if is_proxy else "other.invalid"
     assert read_certified_host(owner.directory, "aggregator-0") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy leaves the same files")
+def test_draft_follows_a_rename_that_only_the_urls_record(tmp_path):
+    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=True)
+    path = owner.directory.urls_path
+    path.write_text(path.read_text().replace("a.invalid", "other.invalid"))
+    cluster = apply_deployment(build_successor_settings(owner), owner.directory, []).cluster
+    assert "other.invalid" in cluster.machines
