@@ -4,6 +4,7 @@ An attack passes if exactly the expected parties are convicted, for the expected
 operation, if no fake is final without an advisory, and if offline replay confirms all of it.
 """
 
+from dataclasses import replace
 from typing import get_args
 
 import pytest
@@ -190,6 +191,16 @@ TIMED_FAKES = Attack(
     allows_final_fakes=True,
 )
 
+# The sample takes the fake of host 1 in 9% of the runs, and all five almost never.
+FIVE_TIMED_FAKES = replace(
+    TIMED_FAKES,
+    parties={
+        **TIMED_FAKES.parties,
+        **dict.fromkeys(range(16, 20), TIMED_FAKES.parties[1]),
+        20: Party(tuple(AuditHost(index, "final") for index in range(16, 20)), "challenger"),
+    },
+)
+
 FULLY_AUDITED_FAKES = Attack(
     {
         0: HONEST_HOST,
@@ -217,7 +228,7 @@ def test_attack_on_real_processes(name, tmp_path):
 
 @pytest.mark.parametrize("name", ATTACKS)
 def test_attack_in_simulation_with_duplicated_messages(name, tmp_path):
-    attack = ATTACKS[name]
+    attack = (ATTACKS | {"timed_fakes": FIVE_TIMED_FAKES})[name]
     assert (
         bool(play_in_simulation(attack, tmp_path, seed=0).advisories) == attack.allows_final_fakes
     )
