@@ -31,6 +31,7 @@ from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_mistakes import list_problems
 from tests.replica.test_due_rechecks import (
     build_takedown,
+    create_single_auditor_cluster,
     finalize_fakes,
     publish_referee_problems,
     submit_order,
@@ -306,7 +307,7 @@ def no_final_references(monkeypatch):
 @pytest.mark.usefixtures("plugin_referee", "no_final_references")
 @pytest.mark.parametrize("is_referee_wrong", [False, True])
 def test_referee_without_a_reference_must_reproduce_a_party(is_referee_wrong):
-    cluster = test_mistakes.create_audited_cluster(host_count=1)
+    cluster = create_single_auditor_cluster()
 
     async def run_scenario():
         await finalize_fakes(cluster)
@@ -374,7 +375,7 @@ def test_later_challenge_with_the_result_of_a_waiting_case_ends_the_wait():
 
 @pytest.mark.usefixtures("plugin_referee")
 def test_hand_over_waits_for_a_referee_that_reproduces_no_party():
-    cluster = test_mistakes.create_audited_cluster(host_count=1)
+    cluster = create_single_auditor_cluster()
 
     async def run_scenario():
         await finalize_fakes(cluster)

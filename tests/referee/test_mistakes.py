@@ -32,13 +32,13 @@ FULL_AUDITS = AuditPolicy(sample_ppm=MILLION)
 ALL_VERSIONS = pytest.mark.parametrize("policy_type", [Policy, PolicyV2])
 
 
-def create_audited_cluster(policy_type=PolicyV2, host_count=3, **options):
+def create_audited_cluster(policy_type=PolicyV2, host_count=3, audit=FULL_AUDITS, **options):
     return create_cluster(
         policy_type=policy_type,
         replica_count=1,
         start_host_count=host_count,
         last_round=3,
-        audit=FULL_AUDITS,
+        audit=audit,
         **options,
     )
 

@@ -15,14 +15,19 @@ from roundledger.server.referee.node import Referee
 from roundledger.server.referee.suspect_cases import FILE_NAME
 from roundledger.storage.disk import StorageError
 from tests.client.scenarios import build_decoder_recipe
-from tests.referee.test_mistakes import create_audited_cluster, list_problems
+from tests.referee.test_mistakes import list_problems
 from tests.referee.test_repaired_updates import build_request, dispatch_request
-from tests.replica.test_due_rechecks import build_takedown, finalize_fakes, submit_order
+from tests.replica.test_due_rechecks import (
+    build_takedown,
+    create_single_auditor_cluster,
+    finalize_fakes,
+    submit_order,
+)
 
 
 @pytest.fixture
 def cluster():
-    return create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    return create_single_auditor_cluster(recipe=build_decoder_recipe())
 
 
 async def kill_referee_with_a_stored_case(cluster):
@@ -79,7 +84,7 @@ def test_recheck_that_no_verdict_could_end_is_refused(cluster):
 
 
 def test_unreadable_file_delays_no_other_case_and_is_not_overwritten():
-    cluster = create_audited_cluster(Policy, host_count=1)
+    cluster = create_single_auditor_cluster(policy_type=Policy)
 
     def open_other_file(name, **options):
         if name == FILE_NAME:

@@ -12,6 +12,7 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.entries import RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
@@ -21,6 +22,12 @@ from tests.client.scenarios import build_decoder_recipe, wait_for_completion
 from tests.ledger.script import build_header
 from tests.referee.scenarios import ManualAuditor
 from tests.referee.test_mistakes import create_audited_cluster
+
+
+def create_single_auditor_cluster(**options):
+    """A repeat audit would need a second auditor or the referee, so none is drawn."""
+    audit = AuditPolicy(sample_ppm=MILLION, repeat_ppm=0)
+    return create_audited_cluster(host_count=1, audit=audit, **options)
 
 
 async def void_final_passes(cluster, session):
@@ -66,7 +73,7 @@ async def submit_order(cluster, number, action):
 
 
 def test_round_counts_as_disputed_until_its_rechecks_are_complete():
-    cluster = create_audited_cluster(host_count=1)
+    cluster = create_single_auditor_cluster()
 
     async def run_scenario():
         await void_final_passes(cluster, session := cluster.create_session("replica-0"))
@@ -82,7 +89,7 @@ def test_round_counts_as_disputed_until_its_rechecks_are_complete():
 
 def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
     monkeypatch.setattr("roundledger.server.replica.leader.rechecks.MAX_PENDING_RECHECKS", 1)
-    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    cluster = create_single_auditor_cluster(recipe=build_decoder_recipe())
     exclusion, removal = build_takedown(cluster, 3)
 
     async def run_scenario():
@@ -100,7 +107,7 @@ def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
 
 @pytest.mark.parametrize("has_mismatch", [False, True])
 def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypatch, has_mismatch):
-    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    cluster = create_single_auditor_cluster(recipe=build_decoder_recipe())
     exclusion, removal = build_takedown(cluster, 1)
 
     async def run_scenario():
@@ -130,7 +137,7 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
 
 
 def test_hand_over_waits_for_the_verdict_of_a_referee_that_fails_its_self_test():
-    cluster = create_audited_cluster(host_count=1, recipe=build_decoder_recipe())
+    cluster = create_single_auditor_cluster(recipe=build_decoder_recipe())
 
     async def run_scenario():
         await finalize_fakes(cluster)
