@@ -13,6 +13,9 @@
 
 Exempting every mismatch of the conviction guard, the first idea, would have left the wrong dependency and the unlucky draw.
 
+**A mistake of the first version.** An independent test found that a correct referee without any reference reported it too, from an honest challenge until its next check.
+Both commands overtook the verdict in that time. It now needs a real mismatch (`test_lack_of_references_is_never_reported_as_disputed_references`).
+
 **What remains.** A referee and a challenger with the same wrong installation report it too. [Nothing tells that from a run of fakes](final-fakes-as-references.md).
 
 **Cost.** In a run of fakes, the wait lasts one round length per three executors, and needs one honest challenge. Colluders gain nothing: their own challenge of a slot

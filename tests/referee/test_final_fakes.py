@@ -29,6 +29,7 @@ from tests.ledger.script import POLICY, build_cached_run, build_header, compute_
 from tests.referee import test_mistakes
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.referee.test_mistakes import list_problems
+from tests.referee.test_suspect_cases import kill_referee_with_a_stored_case
 from tests.replica.test_due_rechecks import (
     build_takedown,
     create_single_auditor_cluster,
@@ -69,6 +70,13 @@ async def finalize_honest_round(cluster):
     for index in range(3):
         cluster.start_participant(index, is_auditor=True)
     await cluster.wait_for_state(lambda state: state.final_round)
+
+
+async def wait_for_unmatched_case(cluster):
+    cluster.start_nodes()
+    cluster.start_participant(0, behaviors=[CorruptOperation()])
+    await asyncio.sleep(20 * ROUND_MS / 1000)
+    assert "program_mismatch" in list_problems(cluster)
 
 
 async def remove_first_chunk(cluster):
@@ -363,10 +371,7 @@ def test_later_challenge_with_the_result_of_a_waiting_case_ends_the_wait():
     cluster = create_audited_cluster(1)
 
     async def run_scenario():
-        cluster.start_nodes()
-        cluster.start_participant(0, behaviors=[CorruptOperation()])
-        await asyncio.sleep(20 * ROUND_MS / 1000)
-        assert "program_mismatch" in list_problems(cluster)
+        await wait_for_unmatched_case(cluster)
         await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(1, 0)
         return await asyncio.wait_for(wait_for_offences(cluster, 1), 20 * ROUND_MS / 1000)
 
@@ -411,3 +416,34 @@ def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkey
         await cluster.wait_for_state(lambda state: state.convictions, 10 * ROUND_MS)
 
     cluster.loop.run(run_scenario())
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_lack_of_references_is_never_reported_as_disputed_references():
+    cluster = create_audited_cluster(1)
+
+    async def run_scenario():
+        await wait_for_unmatched_case(cluster)
+        problems = cluster.nodes["referee-0"]._problems
+        problems.report_problem = report_problem = Mock(wraps=problems.report_problem)
+        async with cluster.nodes["referee-0"]._judge.guard._check_lock:  # Between two checks.
+            await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(1, 0)
+            await asyncio.sleep(ROUND_MS / 1000)
+        await wait_for_offences(cluster, 1)
+        return {call.args[0] for call in report_problem.call_args_list}
+
+    assert "disputed_references" not in cluster.loop.run(run_scenario())
+
+
+@pytest.mark.usefixtures("no_final_references")
+def test_built_in_referee_of_a_complete_run_waits_for_no_reference(monkeypatch):
+    monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 2)
+    cluster = create_single_auditor_cluster()
+
+    async def run_scenario():
+        await kill_referee_with_a_stored_case(cluster)
+        cluster.start_node("referee-0")
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert len(cluster.observer.state.advisories) == 3

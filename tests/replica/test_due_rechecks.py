@@ -10,6 +10,7 @@ from roundledger.owner.parent import find_disputed_round
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.manifest import MILLION, AuditPolicy
@@ -20,7 +21,7 @@ from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.training.dataset import count_chunks, hash_chunk
 from tests.client.scenarios import build_decoder_recipe, wait_for_completion
 from tests.ledger.script import build_header
-from tests.referee.scenarios import ManualAuditor
+from tests.referee.scenarios import ManualAuditor, fetch_task
 from tests.referee.test_mistakes import create_audited_cluster
 
 
@@ -37,6 +38,10 @@ async def void_final_passes(cluster, session):
     cluster.start_participant(0)
     cluster.start_participant(1, is_host=False, is_auditor=True)
     await wait_for_completion(cluster)
+    await convict_participants(cluster, session)
+
+
+async def convict_participants(cluster, session):
     for index in (0, 1):
         context, slot = cluster.participants[index].participant._context, Slot(1, bytes(32), index)
         headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
@@ -149,3 +154,20 @@ def test_hand_over_waits_for_the_verdict_of_a_referee_that_fails_its_self_test()
         return [*disputed_rounds, await find_disputed_round(auditor.session, 2)]
 
     assert cluster.loop.run(run_scenario()) == [1, 1]
+
+
+def test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck():
+    cluster = create_single_auditor_cluster()
+
+    async def run_scenario():
+        await finalize_fakes(cluster)
+        task, session = await fetch_task(cluster, 3, 0), cluster.create_session("replica-0")
+        command = RequestRechecks((Recheck(task.header, task.stripe_weights),))
+        await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
+        await convict_participants(cluster, session)
+        await asyncio.sleep(5)
+        return [
+            item.header.body.slot.round_number for item in cluster.observer.state.audits.rechecks
+        ]
+
+    assert cluster.loop.run(run_scenario()) == [3, 1, 2]

@@ -140,7 +140,10 @@ class ConvictionGuard:
         if self._reproduced is not reproduced:  # A match has passed the check meanwhile.
             return
         new_slots = executed_slots - self._tried_slots
-        self._has_tried_all_references = all(i.round_number > state.final_round for i in new_slots)
+        final_slots = {slot for slot in executed_slots if slot.round_number <= state.final_round}
+        is_mismatch = failure not in (None, NO_MATCH_MESSAGE)
+        is_repeated = new_slots.isdisjoint(final_slots or executed_slots)
+        self._has_tried_all_references = is_mismatch and is_repeated
         self._tried_slots |= new_slots
         self._record_check(failure)
         if not (failure or self._has_match(state)):  # No conviction may rely on this check.
@@ -173,7 +176,9 @@ class ConvictionGuard:
             return NON_FINAL_MISMATCH_MESSAGE
         # The lack of a reference does not end a mismatch.
         if self._has_result and self._check_failure in (None, NO_MATCH_MESSAGE):
-            return None if self._has_match(state) else NO_MATCH_MESSAGE
+            # Without work in progress no evidence may ever come, so the self-test must suffice.
+            is_exempt = self._is_built_in and not state.rounds
+            return None if is_exempt or self._has_match(state) else NO_MATCH_MESSAGE
         return self._check_failure
 
     def _has_match(self, state: LedgerState) -> bool:

@@ -47,8 +47,10 @@ class RecheckRequester:
         audits = self._state.audits
         while True:
             await asyncio.sleep(INTERVAL_MS / 1000)
-            is_idle = not self._select_executable(audits.rechecks)
-            if audits.draws_at_acceptance and is_idle and self._cluster.log.is_leader:
+            # The verdict on a suspected fake may wait for a reference that only a batch supplies.
+            pending_count = len(self._select_executable(audits.rechecks))
+            has_capacity = pending_count <= (1 - BATCH_SHARE) * MAX_PENDING_RECHECKS
+            if audits.draws_at_acceptance and has_capacity and self._cluster.log.is_leader:
                 with suppress(RequestError):
                     await self._request_batch()
 
@@ -62,10 +64,12 @@ class RecheckRequester:
         await self._voided_passes.wait_until_current()
         rechecks: list[Recheck] = []
         failed_round = 0
+        slots = (item.header.body.slot for item in self._state.audits.rechecks)
+        pending = {(slot.round_number, slot.host_index) for slot in slots}
         for round_number, host_index in self._voided_passes.list_due_rechecks():
             if len(rechecks) >= BATCH_SHARE * MAX_PENDING_RECHECKS:
                 break
-            if round_number != failed_round:
+            if round_number != failed_round and (round_number, host_index) not in pending:
                 try:
                     rechecks.append(await self._build_recheck(round_number, host_index))
                 except (RequestError, RejectedCommandError) as error:
