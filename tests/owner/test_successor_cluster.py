@@ -49,16 +49,18 @@ def test_draft_keeps_the_referees_and_the_machines_without_a_replica(tmp_path):
     assert urls == owner.directory.read_urls().urls
 
 
-@pytest.mark.parametrize("change", ["proxy", "peer_addresses", "certificates", "urls"])
-def test_draft_follows_a_renamed_machine_but_no_proxy(tmp_path, change):
-    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=change != "urls")
+@pytest.mark.parametrize("change", ["proxy", "peer_addresses", "certificates"])
+@pytest.mark.parametrize("own_certificates", [False, True])
+def test_draft_follows_a_renamed_machine_but_no_proxy(tmp_path, change, own_certificates):
+    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=own_certificates)
     paths = tmp_path.glob("nodes/*/node.toml") if change == "peer_addresses" else ()
     for path in (owner.directory.urls_path, *paths):
         path.write_text(path.read_text().replace("a.invalid", "other.invalid"))
     for name in ("replica-0", "aggregator-0", "referee-0") if change == "certificates" else ():
         reissue_server_identity(owner, name)
     cluster = apply_deployment(build_successor_settings(owner), owner.directory, []).cluster
-    expected = ("a.invalid" if change == "proxy" else "other.invalid", *MACHINES[1:])
+    is_proxy = change == "proxy" and own_certificates
+    expected = ("a.invalid" if is_proxy else "other.invalid", *MACHINES[1:])
     assert (cluster.machines, cluster.referee_machines) == (expected, ())
 
 
