@@ -43,6 +43,13 @@ An independent test of the fix, by a model that had not written the code, found 
 | A file of an editable dependency, written again with the same bytes, stopped volunteers and referees for good | It had no digest | It is hashed at the start |
 | `join > log` beside a single module signed nothing | `log` is part of `logits` | A sibling counts only if a string ends with its whole name |
 
+## Two finds with conda
+
+A further independent test, by a model that had not written the code, stopped volunteers for good by creating another conda environment, and also the referee by
+installing the same NumPy again. The second was a regression. conda patches files after their `RECORD` is written, so those never match it.
+Unless pip or uv installed a dependency, its files are now hashed when it becomes one, and a new hard link is no change.
+The test is `test_file_that_conda_has_patched_is_unchanged`.
+
 ## Cost
 
 For a plug-in that imports NumPy and Numba, with 1,891 files, the start took 2.1 s of CPU time instead of 0.20 s, and a check 2.3 ms instead of 1.3 ms, in one measurement.

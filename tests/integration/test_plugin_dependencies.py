@@ -223,6 +223,23 @@ def test_volunteer_signs_again_once_the_same_release_is_back(tmp_path, install_p
         assert wait_for_finality(path, head_round + 3)["conviction_count"] == 0
 
 
+@pytest.mark.parametrize("is_linked", [True, False], ids=["linked", "installed again"])
+def test_file_that_conda_has_patched_is_unchanged(tmp_path, install_package, is_linked):
+    site = install_package("__import__('toy_table').load()")
+    install_distribution(site, "toy_table", TABLE_FILES | {"toy_table/__init__.py": "# unpatched"})
+    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
+    (path := site / "toy_table/__init__.py").write_text(TABLE_LOADER)
+    guard = start_guard()
+    if is_linked:
+        (tmp_path / "link").hardlink_to(path)
+    else:
+        for file_name, text in TABLE_FILES.items():
+            (site / file_name).write_text(text)
+    __import__("toy_table")
+    guard.verify_unchanged()
+    assert bool(guard.read_restored_state()) != is_linked
+
+
 def read_until(volunteer, phrase):
     assert any(phrase in line for line in volunteer.stdout)
 

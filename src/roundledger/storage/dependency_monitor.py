@@ -65,6 +65,7 @@ class _Distribution(NamedTuple):
     package_names: set[str]
     required_names: list[str]
     content_digest: str
+    may_be_patched: bool
 
 
 class DependencyMonitor:
@@ -87,6 +88,8 @@ class DependencyMonitor:
         self._named_packages = set(_iterate_named_packages(monitor.own_digests))
         self._providers: dict[str, set[str]] = defaultdict(set)
         for provider_name, distribution in self._unwatched.items():
+            if distribution.may_be_patched:
+                monitor.start_identities |= distribution.identities
             for package_name in distribution.package_names:
                 self._providers[package_name].add(provider_name)
         own_digests = {str(path): digest for path, digest in monitor.own_digests.items()}
@@ -200,6 +203,11 @@ class DependencyMonitor:
             return
         for path, identity in distribution.identities.items():
             self._watch_file(path, identity)
+            if distribution.may_be_patched:
+                with suppress(OSError):
+                    digest = hash_file(Path(path))
+                    if _find_identity(path) == identity:
+                        self._digests[path] = self._monitor.start_digests[path] = digest
         for package_name in distribution.package_names:
             self._watch_package(package_name, is_named=False)
         for required_name in distribution.required_names:
@@ -252,6 +260,7 @@ def _read_distributions() -> dict[str, _Distribution]:
             {item.partition(".")[0] for item in top_names - metadata_names} - {""},
             list(map(_normalize_name, requirements)),
             _hash_contents(digests),
+            (distribution.read_text("INSTALLER") or "pip").strip() not in ("pip", "uv"),
         )
     return result
 
