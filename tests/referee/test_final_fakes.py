@@ -437,7 +437,7 @@ def test_lack_of_references_is_never_reported_as_disputed_references():
 
 @pytest.mark.usefixtures("no_final_references")
 def test_built_in_referee_of_a_complete_run_waits_for_no_reference(monkeypatch):
-    monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 2)
+    monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 1)
     cluster = create_single_auditor_cluster()
 
     async def run_scenario():
