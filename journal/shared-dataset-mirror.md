@@ -16,3 +16,6 @@ would need a new manifest, which released volunteers cannot read.
 a contribution that read it, which nobody could audit any more, so finality stopped. The opposite order would erase data that the parent's export needs. Every ancestor's URL is now refused.
 Runs that share one already cannot change it, and the owner erases a mirror by hand, so `data remove` says to remove the data in both first.
 That costs a second copy on the mirror. The test is `test_a_successor_with_the_same_data_needs_another_mirror`.
+
+An independent test of that fix passed the same URL with its host in upper case, because the check compared strings. It now compares the URLs as the HTTP client
+normalizes them (`tests/owner/test_parent_mirror.py`). It cannot recognize a second name of the same host.

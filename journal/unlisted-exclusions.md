@@ -18,6 +18,8 @@ A refusal costs one `rm`, and the other mistake publishes the data again, so `in
 
 An independent test of this fix found that the record only selected saved hashes, and a short or unread `--bytes` range has none. Its chunks are now also fetched and searched for, like the ledger's. My first version still accepted a changed dataset, because the rule for shared text took the lost range for a copy outside the exclusions.
 
+Another found that the record counted only if the parent answered: with its nodes stopped, `init --from` accepted a range without hashes that was excluded after the download. It now needs `--skip-exclusions` then.
+
 **Cost.** One small file per exclusion. Earlier releases wrote none, and repeating `data exclude` adds it.
 
 **Tests.** `tests/owner/test_lost_exclusions.py`, on real nodes.

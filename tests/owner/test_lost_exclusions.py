@@ -115,3 +115,11 @@ def test_the_chunks_of_a_lost_exclusion_without_hashes_refuse_successors(parent,
         assert "has excluded data" in run_failing("hand-over", parent, tmp_path / "new")
         (tmp_path / "text").write_text(NEW_TEXT.replace(TEXT[9000:9010], ""))
         run_json("hand-over", parent, tmp_path / "new")
+
+
+def test_a_confirmed_exclusion_needs_the_parent_or_the_skip_option(parent, tmp_path):
+    with start_cluster(parent):
+        options = *fetch_parent(parent, tmp_path / "checkpoint"), "--parent-directory", parent
+        run_json("data", "exclude", parent, "--bytes", "9000-9009")
+    assert "--skip-exclusions" in run_failing("init", tmp_path / "next", *options)
+    run_json("init", tmp_path / "next", *options, "--skip-exclusions")

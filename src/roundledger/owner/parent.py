@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import asdict
 from numpy.typing import NDArray
+from yarl import URL
 
 from roundledger.client.connection import connect_run
 from roundledger.client.session import Session
@@ -83,7 +84,7 @@ class ParentRun:
     def check_mirror(self, recipe: Recipe) -> None:
         """Every run names its shards alike, and erases them in its own takedowns."""
         own, parents = (item.shards and item.shards.url for item in (recipe, self.recipe))
-        if own and parents and own.rstrip("/") == parents.rstrip("/"):
+        if own and parents and str(URL(own)).rstrip("/") == str(URL(parents)).rstrip("/"):
             raise ConfigurationError(
                 f"model.dataset_url={own} serves an earlier run, which needs its own shards; "
                 "name another directory in the new run.toml"

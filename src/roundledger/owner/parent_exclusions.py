@@ -180,7 +180,7 @@ class ParentExclusions:
                 )
         except RoundledgerError as error:
             subject = f"the data that run {run.run_id.hex()} has excluded: {error}"
-            if is_required and not self.skips_failures:
+            if (is_required or applied) and not self.skips_failures:
                 raise ConfigurationError(
                     f"cannot read {subject}; try again, or delete those documents from your files "
                     f"and pass {self.skip_option}"
