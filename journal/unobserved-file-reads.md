@@ -50,6 +50,9 @@ installing the same NumPy again. The second was a regression. conda patches file
 Unless pip or uv installed a dependency, its files are now hashed when it becomes one, and a new hard link is no change.
 The test is `test_file_that_conda_has_patched_is_unchanged`.
 
+A test of that fix overwrote a hashed file with the same size and modification time, and the volunteer was convicted: the exemption for hard links outranked
+the differing hash. It now applies only to files without one (`test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed`).
+
 ## Cost
 
 For a plug-in that imports NumPy and Numba, with 1,891 files, the start took 2.1 s of CPU time instead of 0.20 s, and a check 2.3 ms instead of 1.3 ms, in one measurement.

@@ -240,6 +240,18 @@ def test_file_that_conda_has_patched_is_unchanged(tmp_path, install_package, is_
     assert bool(guard.read_restored_state()) != is_linked
 
 
+def test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed(install_package):
+    site = install_package("__import__('toy_table').load()")
+    install_distribution(site, "toy_table", TABLE_FILES)
+    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
+    guard, status = start_guard(), (path := site / "toy_table/__init__.py").stat()
+    path.write_text(TABLE_LOADER.replace("100", "300"))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    __import__("toy_table")
+    with pytest.raises(VerificationError, match="toy_table"):
+        guard.verify_never_changed()
+
+
 def read_until(volunteer, phrase):
     assert any(phrase in line for line in volunteer.stdout)
 

@@ -18,3 +18,10 @@ def test_another_spelling_of_the_mirror_is_refused(url):
     parent.check_mirror(build_recipe("https://mirror.invalid/DATA"))
     with pytest.raises(ConfigurationError, match="serves an earlier run"):
         parent.check_mirror(build_recipe(url))
+
+
+def test_a_malformed_mirror_of_the_parent_refuses_no_other():
+    parent = ParentRun(SimpleNamespace(recipe=build_recipe("https://mirror.invalid:port/data")))
+    parent.check_mirror(build_recipe("https://mirror.invalid/data"))
+    with pytest.raises(ConfigurationError, match="serves an earlier run"):
+        parent.check_mirror(parent.recipe)

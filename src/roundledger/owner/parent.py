@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -34,6 +35,12 @@ from roundledger.verify.model_card import describe_first_fake, describe_withdraw
 def _list_loading_directories(path: Path) -> list[Path]:
     """A chat template can also be in a subdirectory of the model."""
     return [item.resolve() for item in path.parents[: 2 if path.suffix == ".jinja" else 1]]
+
+
+def _normalize_mirror_url(url: str) -> str:
+    with suppress(ValueError):  # A stored manifest may hold a malformed URL.
+        url = str(URL(url))
+    return url.rstrip("/")
 
 
 @dataclass(frozen=True)
@@ -84,7 +91,7 @@ class ParentRun:
     def check_mirror(self, recipe: Recipe) -> None:
         """Every run names its shards alike, and erases them in its own takedowns."""
         own, parents = (item.shards and item.shards.url for item in (recipe, self.recipe))
-        if own and parents and str(URL(own)).rstrip("/") == str(URL(parents)).rstrip("/"):
+        if own and parents and _normalize_mirror_url(own) == _normalize_mirror_url(parents):
             raise ConfigurationError(
                 f"model.dataset_url={own} serves an earlier run, which needs its own shards; "
                 "name another directory in the new run.toml"

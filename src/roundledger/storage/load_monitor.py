@@ -164,7 +164,8 @@ class LoadMonitor:
             return False
         if read_recorded_digests().get(str(path)) != recorded_digest:
             return True
-        if self.start_identities.get(str(path)) == read_identity(path):
+        is_hashed = str(path) in self.start_digests
+        if not is_hashed and self.start_identities.get(str(path)) == read_identity(path):
             return False  # A new hard link changes only `changed_ns`.
         module_file = self._find_module_file(path) or path
         has_file_list = str(module_file) in self.recorded_digests or (
