@@ -123,3 +123,16 @@ def test_a_confirmed_exclusion_needs_the_parent_or_the_skip_option(parent, tmp_p
         run_json("data", "exclude", parent, "--bytes", "9000-9009")
     assert "--skip-exclusions" in run_failing("init", tmp_path / "next", *options)
     run_json("init", tmp_path / "next", *options, "--skip-exclusions")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like a file that nobody submitted"
+)
+def test_hand_over_refuses_a_lost_exclusion_that_was_submitted_elsewhere(parent, tmp_path):
+    with start_lost_history(parent):
+        submit_from_other_directory(parent)
+    with start_cluster(parent):
+        result = run_command("hand-over", parent, tmp_path / "new")
+    if result.returncode == 0:
+        pytest.fail("the successor has the excluded data")
+    assert "has excluded data" in result.stderr
