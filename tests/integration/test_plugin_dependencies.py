@@ -3,7 +3,7 @@
 import os
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from unittest.mock import patch
 
@@ -250,6 +250,24 @@ def test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed(insta
     __import__("toy_table")
     with pytest.raises(VerificationError, match="toy_table"):
         guard.verify_never_changed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no start digest")
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_content_of_an_unnamed_conda_dependency_decides(install_package, is_changed):
+    site = install_package("__import__('toy_' + 'table').load()")
+    install_distribution(site, "toy_table", TABLE_FILES | {"toy_table/__init__.py": "# unpatched"})
+    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
+    (path := site / "toy_table/__init__.py").write_text(TABLE_LOADER)
+    guard, status = start_guard(), path.stat()
+    path.write_text(TABLE_LOADER.replace("100", "300") if is_changed else TABLE_LOADER)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if is_changed else 10**9)))
+    __import__("toy_table")
+    is_accepted = False
+    with suppress(VerificationError):
+        guard.verify_unchanged()
+        is_accepted = True
+    assert is_accepted != is_changed
 
 
 def read_until(volunteer, phrase):
