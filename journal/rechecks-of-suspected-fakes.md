@@ -19,7 +19,8 @@ Asking the referees at each removal was rejected: one that is down would block e
 **A mistake of the first version.** In an independent test, convictions voided every reference of an ended run. The suspected fakes then waited for a reference, and the
 leader requested no batch, which would have supplied one, while they were pending. It now does whenever a batch fits (`test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck`).
 A built-in program's referee also needs no reference once every round is final, as before (`test_built_in_referee_of_a_complete_run_waits_for_no_reference`).
-A plug-in's referee that has reproduced nothing, with more than 16 waiting fakes, still needs an auditor's challenge, as `program_mismatch` says.
+**Still open:** with more than 16 waiting fakes no batch fits, so the referee needs an auditor's challenge, as `program_mismatch` says. Real processes passed with 12 fakes and
+failed with 24. Reserving a few rechecks for the leader should fix it (`test_suspected_fakes_leave_capacity_for_a_due_recheck`).
 
 **Cost.** Such a repair needs a ledger that commits. A suspected fake delays removals and hand-overs until a working referee has settled it.
 Version 1 has no rechecks, and no removals.

@@ -171,3 +171,10 @@ def test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck():
         ]
 
     assert cluster.loop.run(run_scenario()) == [3, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole batch is requested")
+def test_suspected_fakes_leave_capacity_for_a_due_recheck(monkeypatch):
+    for module in ("ledger.audits", "server.replica.leader"):
+        monkeypatch.setattr(f"roundledger.{module}.rechecks.MAX_PENDING_RECHECKS", 3)
+    test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck()
