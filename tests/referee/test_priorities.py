@@ -1,9 +1,11 @@
 """A referee with one device, under more work than it can do at once."""
 
 import asyncio
+from unittest.mock import Mock
 
 from roundledger.harness.behaviors import CorruptOperation, StaySilent
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.settings import RefereeSettings
@@ -66,3 +68,21 @@ def test_confirmations_of_an_urgent_slot_overtake_those_that_wait_for_a_worker(m
     monkeypatch.setattr("roundledger.server.referee.evaluator.is_built_in", lambda name: False)
     Scenario(last_round=2).run(play_scenario)
     assert round_numbers == [2] * 2 + [1] * 8 + [2] * 6
+
+
+def test_ledger_entry_ranks_each_waiting_slot_once():
+    slots = [Slot(1, bytes(32), host_index) for host_index in range(100)]
+
+    async def play_scenario(cluster, _):
+        evaluator = cluster.nodes["referee-0"]._repair_evaluator
+        evaluator.resources.load_inputs = lambda *_: asyncio.Event().wait()
+        tasks = [asyncio.create_task(evaluator.execute_slot(slot, ())) for slot in slots]
+        await asyncio.sleep(1)
+        evaluator.rank_slot = Mock(wraps=evaluator.rank_slot)
+        evaluator.order_cases([])
+        await asyncio.sleep(1)
+        for task in tasks:
+            task.cancel()
+        return evaluator.rank_slot.call_count
+
+    assert Scenario().run(play_scenario) == len(slots)

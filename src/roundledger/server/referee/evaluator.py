@@ -85,6 +85,8 @@ class Evaluator:
         self._max_loaded_count = settings.max_reexecutions + 1
         self._ranks: dict[Slot, int] = {}
         self._requested_slots: list[Slot] = []
+        # The most urgent of them, or None after a change. Thousands of waiting jobs share one sort.
+        self._admitted_slots: list[Slot] | None = None
         self._max_worker_count = settings.max_reexecutions
         # The confirmations that run or wait, in order of arrival.
         self._worker_slots: dict[object, Slot] = {}
@@ -99,6 +101,7 @@ class Evaluator:
 
     def order_cases(self, cases: Sequence[Case]) -> None:
         self._ranks = {case.slot: rank for rank, case in reversed(list(enumerate(cases)))}
+        self._admitted_slots = None
         self._queue_changes.notify()
         self._engine.reschedule_jobs()
 
@@ -239,18 +242,25 @@ class Evaluator:
     @contextmanager
     def _enter_queue(self, slot: Slot) -> Iterator[None]:
         self._requested_slots.append(slot)
+        if self._admitted_slots is not None:
+            self._admitted_slots = self._select_urgent_slots([*self._admitted_slots, slot])
         try:
             yield
         finally:
             self._requested_slots.remove(slot)
+            self._admitted_slots = None
             self._queue_changes.notify()
+
+    def _select_urgent_slots(self, slots: list[Slot]) -> list[Slot]:
+        return sorted(slots, key=self.rank_slot)[: self._max_loaded_count]
 
     async def _load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]
     ) -> tuple[Weights, Dataset]:
         def is_admitted() -> bool:
-            ordered = sorted(self._requested_slots, key=self.rank_slot)
-            return slot in ordered[: self._max_loaded_count]
+            if self._admitted_slots is None:
+                self._admitted_slots = self._select_urgent_slots(self._requested_slots)
+            return slot in self._admitted_slots
 
         await self._queue_changes.wait_until(is_admitted, None)
         # Digests verify the inputs. An index that is too high by mistake would block every read.
