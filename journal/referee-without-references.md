@@ -12,7 +12,7 @@ and reproduced each in a simulated cluster:
 | Situation | Before | Now |
 |---|---|---|
 | The latest eight final rounds have no usable pass, because of sampling, convictions or a removal | A plug-in's referee convicted | It must reproduce a passed non-final contribution. If none exists, a header or a challenge that it has reproduced since the latest finality counts |
-| The same before a mass conviction with a built-in program | A referee with faulty hardware convicted every host | It must have reproduced any signed result, unless every round is final |
+| The same before a mass conviction with a built-in program | A referee with faulty hardware convicted every host | It must have reproduced any signed result, [also if every round is final](mass-conviction-in-an-idle-run.md) |
 | The check ran for a variation, before any case had a result | Its outcome permitted convictions for one round length | Such an outcome is not reused |
 | A challenge arrives after its case has begun to wait | It did not count as a match, so the wait had no end | The guard keeps the results of waiting cases |
 

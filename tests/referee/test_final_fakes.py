@@ -436,13 +436,16 @@ def test_lack_of_references_is_never_reported_as_disputed_references():
 
 
 @pytest.mark.usefixtures("no_final_references")
-def test_built_in_referee_of_a_complete_run_waits_for_no_reference(monkeypatch):
+def test_built_in_referee_of_a_complete_run_of_fakes_needs_one_challenge(monkeypatch):
     monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 1)
     cluster = create_single_auditor_cluster()
 
     async def run_scenario():
         await kill_referee_with_a_stored_case(cluster)
         cluster.start_node("referee-0")
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+        assert "start an auditor" in list_problems(cluster).get("program_mismatch", "")
+        await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(1, 0)
         await asyncio.sleep(20 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())

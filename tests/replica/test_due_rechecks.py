@@ -19,16 +19,18 @@ from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.training.dataset import count_chunks, hash_chunk
+from tests.audits.test_revision import reexecute_final_header
 from tests.client.scenarios import build_decoder_recipe, wait_for_completion
 from tests.ledger.script import build_header
 from tests.referee.scenarios import ManualAuditor, fetch_task
 from tests.referee.test_mistakes import create_audited_cluster
+from tests.replica.services import ScriptedReplica, run_simulated
 
 
-def create_single_auditor_cluster(**options):
+def create_single_auditor_cluster(host_count=1, **options):
     """A repeat audit would need a second auditor or the referee, so none is drawn."""
     audit = AuditPolicy(sample_ppm=MILLION, repeat_ppm=0)
-    return create_audited_cluster(host_count=1, audit=audit, **options)
+    return create_audited_cluster(host_count=host_count, audit=audit, **options)
 
 
 async def void_final_passes(cluster, session):
@@ -41,19 +43,27 @@ async def void_final_passes(cluster, session):
     await convict_participants(cluster, session)
 
 
-async def convict_participants(cluster, session):
-    for index in (0, 1):
+async def log_recheck(cluster, round_number, host_index):
+    task = await fetch_task(cluster, round_number, host_index)
+    request = ProposeRequest(RequestRechecks((Recheck(task.header, task.stripe_weights),)))
+    await cluster.create_session("replica-0").call_replica(LEADER_PROPOSE, request)
+
+
+async def convict_participants(cluster, session, indexes=(0, 1)):
+    for index in indexes:
         context, slot = cluster.participants[index].participant._context, Slot(1, bytes(32), index)
         headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
         command = RecordEquivocation(EquivocationProof(*headers))
         await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
 
 
-async def finalize_fakes(cluster):
+async def finalize_fakes(cluster, honest_indexes=()):
     """Complete a run of one host whose fakes one auditor passes, while the referee is down."""
     cluster.start_nodes()
     cluster.kill_process("referee-0")
     cluster.start_participant(0, behaviors=[CorruptOperation()])
+    for index in honest_indexes:
+        cluster.start_participant(index)
     cluster.start_participant(1, is_host=False, is_auditor=True, behaviors=[PassFakes()])
     await wait_for_completion(cluster)
 
@@ -161,10 +171,8 @@ def test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck():
 
     async def run_scenario():
         await finalize_fakes(cluster)
-        task, session = await fetch_task(cluster, 3, 0), cluster.create_session("replica-0")
-        command = RequestRechecks((Recheck(task.header, task.stripe_weights),))
-        await session.call_replica(LEADER_PROPOSE, ProposeRequest(command))
-        await convict_participants(cluster, session)
+        await log_recheck(cluster, 3, 0)
+        await convict_participants(cluster, cluster.create_session("replica-0"))
         await asyncio.sleep(5)
         return [
             item.header.body.slot.round_number for item in cluster.observer.state.audits.rechecks
@@ -173,8 +181,43 @@ def test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck():
     assert cluster.loop.run(run_scenario()) == [3, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole batch is requested")
-def test_suspected_fakes_leave_capacity_for_a_due_recheck(monkeypatch):
+def set_recheck_capacity(monkeypatch, capacity):
     for module in ("ledger.audits", "server.replica.leader"):
-        monkeypatch.setattr(f"roundledger.{module}.rechecks.MAX_PENDING_RECHECKS", 3)
+        monkeypatch.setattr(f"roundledger.{module}.rechecks.MAX_PENDING_RECHECKS", capacity)
+
+
+def test_suspected_fakes_leave_capacity_for_a_due_recheck(monkeypatch):
+    set_recheck_capacity(monkeypatch, 3)
     test_pending_recheck_of_a_suspected_fake_delays_no_due_recheck()
+
+
+def test_leader_leaves_capacity_for_suspected_fakes(monkeypatch):
+    set_recheck_capacity(monkeypatch, 4)
+    cluster = create_single_auditor_cluster(host_count=2)
+
+    async def run_scenario():
+        await finalize_fakes(cluster, honest_indexes=[2])
+        await log_recheck(cluster, 1, 0)  # The remainder of a batch.
+        await convict_participants(cluster, cluster.create_session("replica-0"), range(3))
+        await asyncio.sleep(5)
+
+    cluster.loop.run(run_scenario())
+    assert len(cluster.observer.state.audits.rechecks) == 3
+
+
+@run_simulated
+async def test_removal_waits_while_no_suspected_fake_could_be_logged():
+    replica, headers = ScriptedReplica(host_count=1, auditor_count=1), []
+    for round_number in (1, 2):
+        replica.run_rounds(fakes=[0])
+        headers.append(replica.get_header(round_number, 0))
+        replica.settle_rounds()
+    reexecute_final_header(replica, headers[0])
+    replica.apply(RequestRechecks((Recheck(headers[1], ()),)))
+    task = asyncio.create_task(replica.voided_passes.run())
+    await replica.voided_passes.wait_until_current()
+    assert not replica.voided_passes.may_void_more()
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        set_recheck_capacity(monkeypatch, 1)
+        assert replica.voided_passes.may_void_more()
+    task.cancel()

@@ -56,6 +56,13 @@ def check_removal(state: LedgerState, action: RemoveData) -> None:
             )
 
 
+def list_requested_rechecks(state: LedgerState) -> list[tuple[int, int]]:
+    """Return (round number, host index) of each logged recheck whose data still exists."""
+    requested = (item.header.body.slot for item in state.audits.rechecks)
+    executable = (slot for slot in requested if not has_removed_data(state, slot))
+    return [(slot.round_number, slot.host_index) for slot in executable]
+
+
 def check_pending_rechecks(
     state: LedgerState, action: RemoveData, due_slots: Iterable[tuple[int, int]] = ()
 ) -> None:
@@ -63,9 +70,7 @@ def check_pending_rechecks(
 
     `due_slots` are the (round number, host index) of rechecks that the leader has yet to request.
     """
-    requested = (item.header.body.slot for item in state.audits.rechecks)
-    executable = (slot for slot in requested if not has_removed_data(state, slot))
-    slots = {*due_slots, *((slot.round_number, slot.host_index) for slot in executable)}
+    slots = {*due_slots, *list_requested_rechecks(state)}
     for readers in action.readers:
         if any((readers.round_number, index) in slots for index in readers.host_indexes):
             raise _build_referee_error(readers.round_number)

@@ -7,10 +7,17 @@ from roundledger.protocol.draws import RequestRechecks
 
 # Bounds the state. The leader requests more as the referee answers.
 MAX_PENDING_RECHECKS = 64
+# Suspected fakes leave this many to the leader, because their verdicts can wait without a bound.
+LEADER_RESERVED_COUNT = 4
 
 
 def has_recheck(state: LedgerState, header: Header) -> bool:
     return any(item.header.body == header for item in state.audits.rechecks)
+
+
+def has_suspect_capacity(state: LedgerState) -> bool:
+    """Return whether a referee may log another suspected fake."""
+    return len(state.audits.rechecks) < MAX_PENDING_RECHECKS - LEADER_RESERVED_COUNT
 
 
 def can_request_recheck(state: LedgerState, header: Header) -> bool:
@@ -19,7 +26,7 @@ def can_request_recheck(state: LedgerState, header: Header) -> bool:
     return (
         audits.draws_at_acceptance
         and slot.round_number <= state.final_round
-        and len(audits.rechecks) < MAX_PENDING_RECHECKS
+        and has_suspect_capacity(state)
         and slot.host_index not in audits.rechecked_hosts.get(slot.round_number, ())
         and all(item.slot != slot for item in state.advisories)
         and all(item.slot != slot for item in state.variations)

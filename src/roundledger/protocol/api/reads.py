@@ -147,6 +147,8 @@ class RoundReply(Reply, frozen=True):
     base_commit: CommittedRound | None = None
     retained_commits: tuple[CommittedRound, ...] = ()
     struck: tuple[StruckContribution, ...] = ()
+    # Of a final round: the hosts whose passes a later conviction has voided.
+    voided_hosts: tuple[Unsigned, ...] = ()
 
 
 class ParticipantRead(Read, frozen=True):

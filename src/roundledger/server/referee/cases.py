@@ -69,7 +69,7 @@ def list_cases(state: LedgerState, suspected: Iterable[Case] = ()) -> list[Case]
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
         suspected,
-        islice(iterate_audits(is_final=True), MAX_AUDIT_CASES),
+        iterate_audits(is_final=True),
     )
     return list(dict.fromkeys(cases))
 

@@ -2,19 +2,22 @@
 
 import asyncio
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from roundledger.client.reader import Reader
 from roundledger.client.reference import (
     MAX_REFERENCE_COUNT,
+    MAX_SEARCHED_ROUNDS,
     Reference,
     ReferenceMismatchError,
+    fetch_base_weights,
     shuffle_by_executor,
     verify_against_references,
 )
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.lifecycle import PHASE_RULES
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -133,8 +136,8 @@ class ConvictionGuard:
         reproduced, executed_slots = self._reproduced, set[Slot]()
         try:
             failure = await self._find_failure(state, executed_slots)
-        except ReferenceMismatchError as error:
-            failure = f"convictions wait, because {error}"
+            if failure and await self._reproduce_unverified_header(state, executed_slots):
+                failure, self._final_round_at_match = None, state.final_round
         except NotFoundError as error:  # The caller would take it for the loss of its own inputs.
             raise UnavailableError(f"a reference is unavailable: {error}") from error
         if self._reproduced is not reproduced:  # A match has passed the check meanwhile.
@@ -158,16 +161,20 @@ class ConvictionGuard:
             executed_slots.add(slot)
             return await evaluator.execute_slot(slot, stripe_weights)
 
-        if await verify_against_references(
-            self._run,
-            evaluator.resources.program,
-            Reader(evaluator.downloader.session),
-            final_round,
-            execute_slot,
-            fallbacks := self._draw_fallbacks(state),
-            is_referee=True,
-            tried_slots=self._tried_slots,
-        ):
+        try:
+            is_reproduced = await verify_against_references(
+                self._run,
+                evaluator.resources.program,
+                Reader(evaluator.downloader.session),
+                final_round,
+                execute_slot,
+                fallbacks := self._draw_fallbacks(state),
+                is_referee=True,
+                tried_slots=self._tried_slots,
+            )
+        except ReferenceMismatchError as error:
+            return f"convictions wait, because {error}"
+        if is_reproduced:
             # A wrong release may match in the first rounds only.
             self._is_release_known = self._is_built_in or final_round > 0
             self._final_round_at_match = state.final_round
@@ -176,10 +183,50 @@ class ConvictionGuard:
             return NON_FINAL_MISMATCH_MESSAGE
         # The lack of a reference does not end a mismatch.
         if self._has_result and self._check_failure in (None, NO_MATCH_MESSAGE):
-            # Without work in progress no evidence may ever come, so the self-test must suffice.
-            is_exempt = self._is_built_in and not state.rounds
-            return None if is_exempt or self._has_match(state) else NO_MATCH_MESSAGE
+            return None if self._has_match(state) else NO_MATCH_MESSAGE
         return self._check_failure
+
+    async def _reproduce_unverified_header(
+        self, state: LedgerState, executed_slots: set[Slot]
+    ) -> bool:
+        for slot, stripe_weights, result in await self._draw_unverified_headers(state):
+            executed_slots.add(slot)
+            execution = await self._evaluator.execute_slot(slot, stripe_weights)
+            if execution.compute_result(self._run.run_id, slot) == result:
+                return True
+        return False
+
+    async def _draw_unverified_headers(self, state: LedgerState) -> list[Reference]:
+        """Return contributions with voided passes, from the latest final round that had passes.
+
+        A recheck would make them references, but waiting fakes can occupy every recheck. A built-in
+        program without a non-final round gets no new evidence, so any final contribution counts.
+        """
+        reader = Reader(self._evaluator.downloader.session)
+        settled_slots = {item.slot for item in state.advisories}
+        numbers: Sequence[int] = range(state.final_round, 0, -1)
+        if allows_any := self._is_built_in and not state.rounds:
+            numbers = self._random.sample(numbers, min(len(numbers), MAX_SEARCHED_ROUNDS))
+        for round_number in numbers[:MAX_SEARCHED_ROUNDS]:
+            reply = await reader.fetch_round(round_number)
+            verified_hosts = set(() if allows_any else reply.reexecuted_hosts)
+            passed_hosts = verified_hosts.union(reply.voided_hosts)
+            headers = [
+                header
+                for header in (item.body for item in reply.headers)
+                if (allows_any or header.slot.host_index in passed_hosts)
+                and not (header.slot in settled_slots or has_removed_data(state, header.slot))
+            ]
+            if headers:
+                unverified = (i for i in headers if i.slot.host_index not in verified_hosts)
+                drawn = shuffle_by_executor(unverified, self._random)
+                drawn.sort(key=lambda item: item.slot in self._tried_slots)
+                stripe_weights = await fetch_base_weights(reader, self._run.manifest, reply)
+                return [
+                    Reference(header.slot, stripe_weights, get_claimed_result(header))
+                    for header in drawn[:MAX_REFERENCE_COUNT]
+                ]
+        return []
 
     def _has_match(self, state: LedgerState) -> bool:
         """A plug-in's match expires, because a wrong release may match in early rounds only."""

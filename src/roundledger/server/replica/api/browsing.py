@@ -6,6 +6,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
 from roundledger.protocol.api.common import Read
@@ -166,7 +167,8 @@ class BrowsingService:
     def _find_recheck_round(self) -> int | None:
         if not self._voided_passes.is_current() or self._voided_passes.may_void_more():
             return 1 if self._state.audits.draws_at_acceptance else None
-        return min((number for number, _ in self._voided_passes.list_due_rechecks()), default=None)
+        slots = self._voided_passes.list_due_rechecks() + list_requested_rechecks(self._state)
+        return min((number for number, _ in slots), default=None)
 
     async def get_evidence(self, request: browsing.EvidenceRead) -> browsing.EvidenceReply:
         await self._applier.prepare_read(request)

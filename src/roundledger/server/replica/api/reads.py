@@ -107,6 +107,7 @@ class ReadService:
         reexecuted_hosts = tuple(
             item.host_index for item in contributions if is_still_verified(state, number, item)
         )
+        voided = list_voided_contributions(state, number, contributions)
         return reads.RoundReply(
             state.position,
             self._update_summary(summary, contributions),
@@ -115,6 +116,7 @@ class ReadService:
             final_round.base_commit,
             final_round.retained_commits,
             final_round.struck,
+            tuple(item.host_index for item in voided),
         )
 
     async def get_participant(self, request: reads.ParticipantRead) -> reads.ParticipantReply:

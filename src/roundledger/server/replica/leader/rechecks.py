@@ -47,9 +47,7 @@ class RecheckRequester:
         audits = self._state.audits
         while True:
             await asyncio.sleep(INTERVAL_MS / 1000)
-            # The verdict on a suspected fake may wait for a reference that only a batch supplies.
-            pending_count = len(self._select_executable(audits.rechecks))
-            has_capacity = pending_count <= (1 - BATCH_SHARE) * MAX_PENDING_RECHECKS
+            has_capacity = len(audits.rechecks) < MAX_PENDING_RECHECKS
             if audits.draws_at_acceptance and has_capacity and self._cluster.log.is_leader:
                 with suppress(RequestError):
                     await self._request_batch()
@@ -61,15 +59,18 @@ class RecheckRequester:
         )
 
     async def _request_batch(self) -> None:
+        """Request those of the earliest due rechecks that the ledger does not hold."""
         await self._voided_passes.wait_until_current()
         rechecks: list[Recheck] = []
-        failed_round = 0
+        failed_round = held_count = 0
         slots = (item.header.body.slot for item in self._state.audits.rechecks)
         pending = {(slot.round_number, slot.host_index) for slot in slots}
         for round_number, host_index in self._voided_passes.list_due_rechecks():
-            if len(rechecks) >= BATCH_SHARE * MAX_PENDING_RECHECKS:
+            if held_count + len(rechecks) >= BATCH_SHARE * MAX_PENDING_RECHECKS:
                 break
-            if round_number != failed_round and (round_number, host_index) not in pending:
+            if (round_number, host_index) in pending:
+                held_count += 1
+            elif round_number != failed_round:
                 try:
                     rechecks.append(await self._build_recheck(round_number, host_index))
                 except (RequestError, RejectedCommandError) as error:

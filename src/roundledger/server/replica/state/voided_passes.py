@@ -6,8 +6,9 @@ from typing import NoReturn
 
 from roundledger.ledger.audits.hooks import list_liable_auditors
 from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
+from roundledger.ledger.audits.rechecks import has_suspect_capacity
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
-from roundledger.ledger.takedowns import has_removed_data
+from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -117,11 +118,10 @@ class VoidedPasses:
         ):
             return True
         due_slots = set(self.list_due_rechecks())
-        for slot in (item.header.body.slot for item in state.audits.rechecks):
-            # A referee requests such a recheck of a header that a repair did not reproduce.
-            is_suspect = (slot.round_number, slot.host_index) not in due_slots
-            if is_suspect and not has_removed_data(state, slot):
-                return True
+        requested_slots = set(list_requested_rechecks(state))
+        # One that is not due is a suspected fake. Without capacity, a referee cannot log those.
+        if requested_slots - due_slots or (requested_slots and not has_suspect_capacity(state)):
+            return True
         convictions = (
             find_conviction(state, index, round_number)
             for round_number, contributions in self.group_by_round().items()
