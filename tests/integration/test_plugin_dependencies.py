@@ -3,7 +3,7 @@
 import os
 import shutil
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from unittest.mock import patch
 
@@ -55,6 +55,26 @@ def uninstall_distribution(site, name):
 
 def append_text(path, text):
     path.write_text(f"{path.read_text()}{text}\n")
+
+
+def install_conda_table(site, recorded_source="# unpatched"):
+    """Return the path of a module that was written again after its `RECORD`."""
+    files = TABLE_FILES | {"toy_table/__init__.py": recorded_source}
+    install_distribution(site, "toy_table", files)
+    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
+    (path := site / "toy_table/__init__.py").write_text(TABLE_LOADER)
+    return path
+
+
+@contextmanager
+def start_single_host_run(path, own_site, **environment):
+    """Yield a volunteer that imports from `own_site`, once round 1 is final."""
+    owner = create_toy_run(path, host_count=1)
+    with start_cluster(path), ExitStack() as stack:
+        with patch.dict("os.environ", PYTHONPATH=str(own_site), **environment):
+            volunteer = stack.enter_context(start_volunteer(path, owner))
+        wait_for_finality(path, 1)
+        yield volunteer
 
 
 def start_guard():
@@ -207,11 +227,7 @@ def test_volunteer_may_restart_once_the_same_release_is_back(tmp_path, install_p
 def test_volunteer_signs_again_once_the_same_release_is_back(tmp_path, install_package, is_removed):
     site = install_package(" and ".join(LOADERS.values()))
     own_site = shutil.copytree(site, tmp_path / "volunteer-site")
-    owner = create_toy_run(path := tmp_path / "run", host_count=1)
-    with start_cluster(path), ExitStack() as stack:
-        with patch.dict("os.environ", PYTHONPATH=str(own_site)):
-            volunteer = stack.enter_context(start_volunteer(path, owner))
-        wait_for_finality(path, 1)
+    with start_single_host_run(path := tmp_path / "run", own_site) as volunteer:
         if is_removed:
             shutil.rmtree(own_site)
         else:
@@ -226,9 +242,7 @@ def test_volunteer_signs_again_once_the_same_release_is_back(tmp_path, install_p
 @pytest.mark.parametrize("is_linked", [True, False], ids=["linked", "installed again"])
 def test_file_that_conda_has_patched_is_unchanged(tmp_path, install_package, is_linked):
     site = install_package("__import__('toy_table').load()")
-    install_distribution(site, "toy_table", TABLE_FILES | {"toy_table/__init__.py": "# unpatched"})
-    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
-    (path := site / "toy_table/__init__.py").write_text(TABLE_LOADER)
+    path = install_conda_table(site)
     guard = start_guard()
     if is_linked:
         (tmp_path / "link").hardlink_to(path)
@@ -242,9 +256,8 @@ def test_file_that_conda_has_patched_is_unchanged(tmp_path, install_package, is_
 
 def test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed(install_package):
     site = install_package("__import__('toy_table').load()")
-    install_distribution(site, "toy_table", TABLE_FILES)
-    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
-    guard, status = start_guard(), (path := site / "toy_table/__init__.py").stat()
+    path = install_conda_table(site, recorded_source=TABLE_LOADER)
+    guard, status = start_guard(), path.stat()
     path.write_text(TABLE_LOADER.replace("100", "300"))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     __import__("toy_table")
@@ -252,13 +265,10 @@ def test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed(insta
         guard.verify_never_changed()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no start digest")
 @pytest.mark.parametrize("is_changed", [False, True])
 def test_content_of_an_unnamed_conda_dependency_decides(install_package, is_changed):
     site = install_package("__import__('toy_' + 'table').load()")
-    install_distribution(site, "toy_table", TABLE_FILES | {"toy_table/__init__.py": "# unpatched"})
-    (site / "toy_table-1.dist-info/INSTALLER").write_text("conda")
-    (path := site / "toy_table/__init__.py").write_text(TABLE_LOADER)
+    path = install_conda_table(site)
     guard, status = start_guard(), path.stat()
     path.write_text(TABLE_LOADER.replace("100", "300") if is_changed else TABLE_LOADER)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns + (0 if is_changed else 10**9)))
@@ -268,6 +278,60 @@ def test_content_of_an_unnamed_conda_dependency_decides(install_package, is_chan
         guard.verify_unchanged()
         is_accepted = True
     assert is_accepted != is_changed
+
+
+LACKS_DIGEST = pytest.mark.xfail(strict=True, raises=VerificationError, reason="no start digest")
+
+
+@pytest.mark.parametrize(
+    "name", ["'toy_table'", pytest.param("'toy_' + 'table'", marks=LACKS_DIGEST)]
+)
+def test_new_link_to_a_dependency_without_a_record_stops_nothing(tmp_path, install_package, name):
+    site = install_package(f"__import__({name}).load()")
+    path = install_conda_table(site)
+    shutil.rmtree(site / "toy_table-1.dist-info")
+    compute_slot = start_guarded_program(tmp_path)
+    (tmp_path / "link").hardlink_to(path)
+    compute_slot()
+
+
+@pytest.mark.parametrize("file_name", ["METADATA", "RECORD", "INSTALLER"])
+def test_dependency_with_latin_1_metadata_is_compared(install_package, file_name):
+    site = install_package("__import__('toy_table').load()")
+    install_distribution(site, "toy_table", TABLE_FILES)
+    with (site / "toy_table-1.dist-info" / file_name).open("ab") as file:
+        file.write(b"Author: Andr\xe9\n")
+    (guard := start_guard()).verify_never_changed()
+    CHANGES["overwrite"](site)
+    with pytest.raises(VerificationError, match="toy_table/table has changed"):
+        guard.verify_unchanged()
+
+
+@pytest.mark.parametrize("stale_version", [1, 2])  # The file system decides which is listed first.
+@pytest.mark.parametrize("stale_name", ["toy_table/__init__.py", "toy_table/table"])
+def test_stale_metadata_of_a_dependency_hides_no_change(install_package, stale_version, stale_name):
+    site = install_package("__import__('toy_table').load()")
+    install_distribution(site, "toy_table", TABLE_FILES)
+    shutil.copytree(site / "toy_table-1.dist-info", site / "toy_table-2.dist-info")
+    (site / f"toy_table-{stale_version}.dist-info/RECORD").write_text(f"{stale_name},sha256=old,\n")
+    (guard := start_guard()).verify_never_changed()
+    CHANGES["overwrite"](site)
+    with pytest.raises(VerificationError, match="toy_table/table has changed"):
+        guard.verify_unchanged()
+    (site / "toy_table/table").write_text(TABLE_FILES["toy_table/table"])
+    assert guard.read_restored_state()
+
+
+@pytest.mark.parametrize("package_name", ["toy", "toy_library"])
+def test_files_of_an_editor_in_an_editable_package_stop_nothing(install_package, package_name):
+    directory = install_package(LOADERS["toy_library/lazy.py"], has_record=False) / package_name
+    (directory / ".lazy.py.swp").write_text("before the start")
+    guard = start_guard()
+    (directory / ".lazy.py.swp").unlink()
+    (directory / ".#lazy.py").symlink_to("user@host.1")
+    for name in ("lazy.py~", "#lazy.py#"):
+        (directory / name).write_text("backup")
+    guard.verify_never_changed()
 
 
 def read_until(volunteer, phrase):
@@ -292,11 +356,7 @@ def test_volunteer_that_kept_a_default_restarts_once_the_dependency_is_back(
     write_record(site)
     install_distribution(site, "toy_table", TABLE_FILES)
     own_site = shutil.copytree(site, tmp_path / "volunteer-site")
-    owner = create_toy_run(path := tmp_path / "run", host_count=1)
-    with start_cluster(path), ExitStack() as stack:
-        with patch.dict("os.environ", PYTHONPATH=str(own_site)):
-            volunteer = stack.enter_context(start_volunteer(path, owner))
-        wait_for_finality(path, 1)
+    with start_single_host_run(path := tmp_path / "run", own_site) as volunteer:
         uninstall_distribution(own_site, "toy_table")
         (tmp_path / "trigger").touch()
         read_until(volunteer, b"no result is signed")
@@ -314,11 +374,8 @@ def test_uninstallation_during_the_restart_convicts_nobody(tmp_path, install_pac
     write_record(site)
     install_distribution(site, "toy_table", TABLE_FILES)
     own_site, gate_path = shutil.copytree(site, tmp_path / "volunteer-site"), tmp_path / "gate"
-    owner = create_toy_run(path := tmp_path / "run", host_count=1)
-    with start_cluster(path), ExitStack() as stack:
-        with patch.dict("os.environ", PYTHONPATH=str(own_site), GATE_PATH=str(gate_path)):
-            volunteer = stack.enter_context(start_volunteer(path, owner))
-        wait_for_finality(path, 1)
+    path = tmp_path / "run"
+    with start_single_host_run(path, own_site, GATE_PATH=str(gate_path)) as volunteer:
         gate_path.touch()
         install_distribution(own_site, "toy_table", TABLE_FILES)
         read_until(volunteer, b"importing")

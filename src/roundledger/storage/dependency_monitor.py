@@ -10,10 +10,10 @@ import os
 import re
 import sys
 import threading
-from collections import defaultdict
+from collections import ChainMap, defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import suppress
-from importlib.metadata import distributions
+from importlib.metadata import Distribution, distributions
 from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
@@ -31,6 +31,7 @@ from roundledger.storage.installed_files import (
     CACHE_DIRECTORY_NAME,
     hash_file,
     normalize_path,
+    read_metadata_file,
     read_record,
     read_recorded_digests,
 )
@@ -87,13 +88,13 @@ class DependencyMonitor:
         self._inherited_changes = changed_names
         self._named_packages = set(_iterate_named_packages(monitor.own_digests))
         self._providers: dict[str, set[str]] = defaultdict(set)
-        for provider_name, distribution in self._unwatched.items():
-            if distribution.may_be_patched:
-                monitor.start_identities |= distribution.identities
-            for package_name in distribution.package_names:
-                self._providers[package_name].add(provider_name)
         own_digests = {str(path): digest for path, digest in monitor.own_digests.items()}
         self._digests = monitor.recorded_digests | own_digests
+        for provider_name, distribution in self._unwatched.items():
+            if distribution.may_be_patched:
+                self._digests.update(_hash_unchanged_files(distribution.identities))
+            for package_name in distribution.package_names:
+                self._providers[package_name].add(provider_name)
         self._package_names: set[str] = set()
         self._unlisted_names: set[str] = set()
         # None: the file did not exist.
@@ -106,6 +107,7 @@ class DependencyMonitor:
         for package_name in (*package_names, *self._named_packages):
             self._watch_package(package_name, is_named=True)
         self.find_changed_file()
+        monitor.start_digests = self._digests.copy()  # A later digest may be of a changed file.
 
     def find_changed_file(self) -> Path | None:
         """Return a file that is missing or differs now. After `OSError`, try again.
@@ -203,11 +205,6 @@ class DependencyMonitor:
             return
         for path, identity in distribution.identities.items():
             self._watch_file(path, identity)
-            if distribution.may_be_patched:
-                with suppress(OSError):
-                    digest = hash_file(Path(path))
-                    if _find_identity(path) == identity:
-                        self._digests[path] = self._monitor.start_digests[path] = digest
         for package_name in distribution.package_names:
             self._watch_package(package_name, is_named=False)
         for required_name in distribution.required_names:
@@ -226,6 +223,14 @@ def _find_identity(path: str) -> FileIdentity | None:
     return None
 
 
+def _hash_unchanged_files(identities: dict[str, FileIdentity]) -> Iterator[tuple[str, str]]:
+    for path, identity in identities.items():
+        with suppress(OSError):
+            digest = hash_file(Path(path))
+            if _find_identity(path) == identity:
+                yield path, digest
+
+
 def _select_released_files(digests: dict[str, str]) -> dict[str, str]:
     return {path: digest for path, digest in digests.items() if not _GENERATED_PATH.search(path)}
 
@@ -240,27 +245,32 @@ def _normalize_name(requirement: str) -> str:
 
 def _read_distributions() -> dict[str, _Distribution]:
     """Return them by name, without roundledger and those that an earlier search path hides."""
-    result = {}
+    # An installation over another installer's leaves two metadata directories of one name.
+    groups: dict[str, list[Distribution]] = defaultdict(list)
     for distribution in distributions():
-        if not distribution.read_text("METADATA"):
-            continue
-        name = _normalize_name(str(distribution.metadata.json.get("name")))
-        if name in result or name == "roundledger":
-            continue
-        paths = list(_select_released_files(digests := read_record(distribution)))
-        prefix = f"{normalize_path(str(distribution.locate_file('')))}{os.sep}"
+        if read_metadata_file(distribution, "METADATA"):
+            group = groups[_normalize_name(str(distribution.metadata.json.get("name")))]
+            if not group or group[0].locate_file("") == distribution.locate_file(""):
+                group.append(distribution)
+    groups.pop("roundledger", None)
+    result = {}
+    for name, group in groups.items():
+        records = list(map(read_record, group))
+        paths = list(_select_released_files(digests := dict(ChainMap(*records))))
+        prefix = f"{normalize_path(str(group[0].locate_file('')))}{os.sep}"
         top_names = {path.removeprefix(prefix).partition(os.sep)[0] for path in paths}
         metadata_names = {item for item in top_names if item.endswith((".dist-info", ".pth"))}
         # An installer that links files to its cache changes no other identity.
         paths += (f"{prefix}{item}{os.sep}RECORD" for item in metadata_names)
         paths.sort(key=lambda path: ".dist-info" in path)
-        requirements = [item for item in distribution.requires or () if "extra ==" not in item]
+        requirements = [requirement for item in group for requirement in item.requires or ()]
+        installer = (read_metadata_file(group[0], "INSTALLER") or "pip").strip()
         result[name] = _Distribution(
             {path: identity for path in paths if (identity := _find_identity(path))},
             {item.partition(".")[0] for item in top_names - metadata_names} - {""},
-            list(map(_normalize_name, requirements)),
+            [_normalize_name(item) for item in requirements if "extra ==" not in item],
             _hash_contents(digests),
-            (distribution.read_text("INSTALLER") or "pip").strip() not in ("pip", "uv"),
+            installer not in ("pip", "uv") or any(record != digests for record in records),
         )
     return result
 

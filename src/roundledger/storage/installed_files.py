@@ -4,6 +4,7 @@ import csv
 import hashlib
 import os
 from base64 import urlsafe_b64encode
+from contextlib import suppress
 from importlib.metadata import Distribution, distributions
 from pathlib import Path
 
@@ -16,12 +17,19 @@ def normalize_path(name: str) -> Path:
     return path.resolve() if path.is_dir() else path.parent.resolve() / path.name
 
 
+def read_metadata_file(distribution: Distribution, name: str) -> str:
+    """A file that is not UTF-8 counts as missing, so its package is compared as an editable one."""
+    with suppress(UnicodeDecodeError):
+        return distribution.read_text(name) or ""
+    return ""
+
+
 def read_record(distribution: Distribution) -> dict[str, str]:
     """Return the digests in the `RECORD` file of `distribution`, by path."""
     directory = normalize_path(str(distribution.locate_file("")))
     return {
         os.path.normpath(f"{directory}/{row[0]}"): row[1]
-        for row in csv.reader((distribution.read_text("RECORD") or "").splitlines())
+        for row in csv.reader(read_metadata_file(distribution, "RECORD").splitlines())
         if len(row) > 1 and row[1]
     }
 

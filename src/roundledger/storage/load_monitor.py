@@ -21,7 +21,6 @@ from typing import Any
 
 from roundledger.storage.imported_files import (
     MISSING_MODULE_EVENT,
-    FileIdentity,
     is_third_party,
     list_replaced_modules,
     read_identity,
@@ -69,7 +68,6 @@ class LoadMonitor:
             if str(path) in self.recorded_digests
         }
         # Set by `DependencyMonitor`, by path: conda patches files after their `RECORD` is written.
-        self.start_identities: dict[str, FileIdentity] = {}
         self.start_digests: dict[str, str] = {}
         self._verified_identities: dict[Path, object] = {}
         self._loaded_paths: set[Path] = set()
@@ -158,15 +156,11 @@ class LoadMonitor:
         if path in self.own_digests:
             return hash_file(path) != self.own_digests[path]
         recorded_digest = self.recorded_digests.get(str(path))
-        if recorded_digest and hash_file(path) == self.start_digests.get(
-            str(path), recorded_digest
-        ):
+        start_digest = self.start_digests.get(str(path), recorded_digest)
+        if start_digest and hash_file(path) == start_digest:
             return False
         if read_recorded_digests().get(str(path)) != recorded_digest:
             return True
-        is_hashed = str(path) in self.start_digests
-        if not is_hashed and self.start_identities.get(str(path)) == read_identity(path):
-            return False  # A new hard link changes only `changed_ns`.
         module_file = self._find_module_file(path) or path
         has_file_list = str(module_file) in self.recorded_digests or (
             module_file in self.own_digests and module_file.stem == "__init__"
