@@ -53,8 +53,7 @@ The test is `test_file_that_conda_has_patched_is_unchanged`.
 A test of that fix overwrote a hashed file with the same size and modification time, and the volunteer was convicted: the exemption for hard links outranked
 the differing hash. It now applies only to files without one (`test_conda_file_that_is_overwritten_with_its_size_and_mtime_is_noticed`).
 
-**Still open:** a conda package that is imported late, and that neither the plug-in's source nor its requirements name, has no digest from the start. The same overwrite then
-convicts, which is a regression, and a reinstallation stops the signing. Hashing every conda package at the start may fix both; it was not tried.
+A package that is imported late then still had no digest, so [all are now hashed at the start](late-conda-dependencies.md).
 
 ## Cost
 
