@@ -15,6 +15,17 @@ In an earlier run, a copy that mixes line ends is found only from a file that mi
 
 **Tests.** `tests/owner/test_line_ends.py`.
 
-**Open.** An independent test of this fix converted the corpus to LF after an earlier release had hashed a document with CR, and the successor accepted it, as before.
-The hash does not tell which line ends had a CR, so no general fix exists. Searching for all CR or all CR LF would cover a part, and was not attempted.
-Repeating `data exclude --document` records the new hash. `test_an_earlier_hash_with_a_cr_matches_the_converted_text` is expected to fail.
+**A converted corpus.** An independent test of this fix converted the corpus to LF after an earlier release had hashed a document with CR, and the successor accepted it.
+The hash does not tell which line ends had a CR.
+
+| Case | Fix | Test |
+|---|---|---|
+| The old run still serves the chunks | `hand-over`, `init --from` and `data remove` find the document there by its hash, and hash it again with LF | `test_an_earlier_hash_is_converted_while_its_chunks_exist` |
+| Today's `--bytes` on such a dataset had the same gap | It saves both hashes | `test_a_range_with_a_cr_is_recognized_without_the_servers` |
+| Only the hash is left, and all line ends were CR, or all CR LF | The check also searches the text in those two forms | `test_an_earlier_hash_with_a_cr_matches_the_converted_text` |
+
+The last costs two more passes for every text with saved hashes: for 42 MB, 1.2 to 1.4 s of CPU time instead of 0.3 to 0.6 s, and one more copy in memory.
+Whole chunks are not converted: the rule for shared text would no longer recognize them, and would refuse clean datasets.
+
+**Open.** If only the hash of a document with mixed line ends is left, n lines have 3^n forms, and a cryptographic hash gives no hint which to try. No general fix exists.
+Repeating `data exclude --document` records the new hash. That case of the last test is expected to fail.

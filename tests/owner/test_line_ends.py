@@ -1,16 +1,34 @@
 """Line ends hide no excluded document, also in a dataset in which an earlier release kept CR."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from roundledger.owner.creation import create_run, read_text
-from roundledger.owner.fingerprints import build_fingerprint, find_fingerprints
+from roundledger.owner.excluded_data import ExcludedDataError, check_fingerprints
+from roundledger.owner.excluded_documents import save_documents
+from roundledger.owner.fingerprints import build_fingerprint
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.takedowns import ChunkRange
 from roundledger.training.dataset import WholeDataset
 from tests.owner.test_hand_over import TEXT, fetch_parent
 from tests.support.commands import run_command, run_failing, run_json, start_cluster
 
 LINES = [TEXT[start : start + 50].encode() for start in range(0, 500, 50)]
 PADDING = TEXT[500:].encode()
+DOCUMENT = b"\n".join(LINES)
+MIXED_DOCUMENT = DOCUMENT.replace(b"\n", b"\r", 1)
+
+
+def create_text_run(path, source_path, text):
+    settings = RunSettings(
+        training=TrainingSettings(
+            "synthetic", str(source_path), program_settings={"parameter_count": 64}
+        ),
+        rounds=RoundSettings(round_seconds=0.5, window_seconds=0.2, last_round=1),
+        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+    )
+    create_run(path, settings, text=text)
 
 
 def test_every_line_end_becomes_lf(tmp_path):
@@ -23,14 +41,7 @@ def test_every_line_end_becomes_lf(tmp_path):
 )
 def test_data_with_a_stored_cr_is_recognized(tmp_path, stored_end, source_end):
     path, source_path = tmp_path / "run", tmp_path / "text"
-    settings = RunSettings(
-        training=TrainingSettings(
-            "synthetic", str(source_path), program_settings={"parameter_count": 64}
-        ),
-        rounds=RoundSettings(round_seconds=0.5, window_seconds=0.2, last_round=1),
-        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
-    )
-    create_run(path, settings, text=stored_end.join(LINES) + PADDING + b"\n".join(LINES))
+    create_text_run(path, source_path, stored_end.join(LINES) + PADDING + b"\n".join(LINES))
     source_path.write_bytes(source_end.join(LINES) + PADDING)
     (tmp_path / "document").write_bytes(b"\n".join(LINES))
     with start_cluster(path):
@@ -44,7 +55,54 @@ def test_data_with_a_stored_cr_is_recognized(tmp_path, stored_end, source_end):
     assert len(report["chunks"]) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash hides where the CR was")
-def test_an_earlier_hash_with_a_cr_matches_the_converted_text():
-    fingerprint = build_fingerprint((document := b"\n".join(LINES)).replace(b"\n", b"\r", 1))
-    assert any(find_fingerprints(WholeDataset(PADDING + document), [fingerprint]))
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_an_earlier_hash_is_converted_while_its_chunks_exist(tmp_path, is_removed):
+    path, source_path = tmp_path / "run", tmp_path / "text"
+    create_text_run(path, source_path, MIXED_DOCUMENT + PADDING)
+    source_path.write_bytes(PADDING + DOCUMENT)
+    with start_cluster(path):
+        invite = run_command("invite", path, "--role", "host").stdout
+        run_json("join", invite, "--state-directory", tmp_path / "host")
+        options = *fetch_parent(path, tmp_path / "checkpoint"), "--parent-directory", path
+        run_json("data", "exclude", path, "--bytes", "0-0")
+        fingerprint = build_fingerprint(MIXED_DOCUMENT, is_named=True)
+        save_documents(path / "owner", [ChunkRange(0, 1)], [fingerprint], ())
+        if is_removed:
+            run_json("data", "remove", path)
+        assert "excluded data" in run_failing("init", tmp_path / "next", *options)
+        assert "excluded data" in run_failing("hand-over", path, tmp_path / "new")
+        source_path.write_bytes(PADDING + DOCUMENT[1:])
+        run_json("hand-over", path, tmp_path / "new")
+
+
+def test_a_range_with_a_cr_is_recognized_without_the_servers(tmp_path):
+    path, source_path = tmp_path / "run", tmp_path / "text"
+    create_text_run(path, source_path, MIXED_DOCUMENT + PADDING)
+    source_path.write_bytes(PADDING + DOCUMENT)
+    with start_cluster(path):
+        invite = run_command("invite", path, "--role", "host").stdout
+        run_json("join", invite, "--state-directory", tmp_path / "host")
+        options = *fetch_parent(path, tmp_path / "checkpoint"), "--parent-directory", path
+        run_json("data", "exclude", path, "--bytes", "0-499")
+    assert "excluded data" in run_failing("init", tmp_path / "next", *options, "--skip-exclusions")
+
+
+@pytest.mark.parametrize(
+    ("line_end", "line_count"),
+    [
+        (b"\r", len(LINES)),
+        (b"\r\n", len(LINES)),
+        pytest.param(
+            b"\r",
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the hash hides where the CR was"
+            ),
+        ),
+    ],
+)
+def test_an_earlier_hash_with_a_cr_matches_the_converted_text(line_end, line_count):
+    fingerprint = build_fingerprint(DOCUMENT.replace(b"\n", line_end, line_count))
+    recipe = SimpleNamespace(shards=None)
+    with pytest.raises(ExcludedDataError):
+        check_fingerprints(WholeDataset(PADDING + DOCUMENT), recipe, [fingerprint])

@@ -26,7 +26,13 @@ from roundledger.protocol.takedowns import (
     merge_ranges,
 )
 from roundledger.storage.dataset_shards import ShardedDataset
-from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, hash_chunk
+from roundledger.training.dataset import (
+    Dataset,
+    PartialDataset,
+    WholeDataset,
+    count_chunks,
+    hash_chunk,
+)
 
 # A shorter piece of data, such as the last chunk, can also occur by chance.
 CONTEXT_BYTES = 64
@@ -61,7 +67,16 @@ def check_fingerprints(
         decode_chunk = TokenText(recipe, dataset).decode_chunk
         _refuse_copies(dataset, find_fingerprints(dataset, decoded, decode_chunk))
     stored = [item for item in fingerprints if not item.is_decoded]
-    _refuse_copies(dataset, find_fingerprints(dataset, stored))
+    _refuse_copies(dataset, _find_stored_copies(dataset, stored))
+
+
+def _find_stored_copies(dataset: Dataset, fingerprints: Sequence[Fingerprint]) -> Iterator[_Copy]:
+    yield from find_fingerprints(dataset, fingerprints)
+    if fingerprints and isinstance(dataset, WholeDataset) and b"\r" not in dataset.text:
+        for line_end in (b"\r", b"\r\n"):  # An earlier release hashed a text with its CR.
+            converted = WholeDataset(dataset.text.replace(b"\n", line_end))
+            for item, offset in find_fingerprints(converted, fingerprints):
+                yield item, offset * len(dataset.text) // len(converted.text)
 
 
 @dataclass(frozen=True)

@@ -13,13 +13,22 @@ from roundledger.owner.fingerprints import (
     MIN_CHUNK_BYTES,
     Fingerprint,
     build_fingerprint,
+    build_lf_fingerprints,
+    find_fingerprints,
 )
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.takedowns import ChunkRange, Exclusion, merge_exclusions, merge_ranges
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    Exclusion,
+    list_range_indexes,
+    merge_exclusions,
+    merge_ranges,
+)
 from roundledger.storage.local_files import read_record_file, write_record_file
-from roundledger.training.dataset import PartialDataset
+from roundledger.training.dataset import PartialDataset, WholeDataset
+from roundledger.training.shards import SHARD_CHUNK_BYTES
 
 _FILE_KIND = "excluded-documents"
 _APPLIED_KIND = "applied-exclusion"
@@ -103,8 +112,23 @@ def has_document_records(directory: Path, exclusions: Sequence[Exclusion]) -> bo
 def iterate_document_fingerprints(
     directory: Path, excluded_ranges: tuple[ChunkRange, ...], chunks: PartialDataset
 ) -> Iterator[Fingerprint]:
-    for record in _select_records(directory, excluded_ranges, is_applied=True).values():
-        yield from record.fingerprints
-        for item in (range(*bounds) for bounds in record.byte_ranges):
-            if len(item) >= MIN_CHUNK_BYTES and not chunks.list_missing_chunks([item]):
-                yield build_fingerprint(chunks.read_range(item), is_named=True)
+    records = _select_records(directory, excluded_ranges, is_applied=True).values()
+    fingerprints = [item for record in records for item in record.fingerprints]
+    for item in (range(*bounds) for record in records for bounds in record.byte_ranges):
+        if len(item) >= MIN_CHUNK_BYTES and not chunks.list_missing_chunks([item]):
+            fingerprints.append(build_fingerprint(chunks.read_range(item), is_named=True))
+    yield from fingerprints
+    if chunks.spec.chunk_bytes != SHARD_CHUNK_BYTES:
+        ranges = merge_ranges(item for record in records for item in record.ranges)
+        yield from build_lf_fingerprints(_recover_cr_documents(chunks, ranges, fingerprints))
+
+
+def _recover_cr_documents(
+    chunks: PartialDataset, ranges: Sequence[ChunkRange], fingerprints: Sequence[Fingerprint]
+) -> Iterator[bytes]:
+    """A hash does not tell which line ends had a CR, but the chunks do until they are erased."""
+    indexes = filter(chunks.has_chunk, list_range_indexes(ranges))
+    text = b"".join(chunks.get_chunk(index).data for index in indexes)
+    if b"\r" in text:
+        for item, start in dict(find_fingerprints(WholeDataset(text), set(fingerprints))).items():
+            yield text[start : start + item.byte_count]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from roundledger.owner.dataset_search import SEARCH_BATCH_CHUNKS, ChunkDecoder
+from roundledger.owner.dataset_search import SEARCH_BATCH_CHUNKS, ChunkDecoder, normalize_text
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.takedowns import list_range_indexes
@@ -46,6 +46,15 @@ def build_fingerprint(data: bytes, is_decoded: bool = False, is_named: bool = Fa
     starts = range(offset, offset + block_bytes)
     hashes = tuple(xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts)
     return Fingerprint(len(data), hash_chunk(data), offset, hashes, is_decoded, is_named)
+
+
+def build_lf_fingerprints(texts: Iterable[bytes]) -> Iterator[Fingerprint]:
+    """Hash named texts in which an earlier release kept a CR, as a new dataset would hold them."""
+    for text in texts:
+        converted = normalize_text(text)
+        # Any number of CR can become one LF, which would match by chance.
+        if b"\r" in text and len(converted) >= min(len(text) // 2, MIN_CHUNK_BYTES):
+            yield build_fingerprint(converted, is_named=True)
 
 
 def build_edge_fingerprint(chunk: bytes) -> Fingerprint:

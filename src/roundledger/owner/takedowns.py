@@ -21,6 +21,7 @@ from roundledger.owner.fingerprints import (
     build_edge_fingerprint,
     build_fingerprint,
     build_fingerprints,
+    build_lf_fingerprints,
     save_fingerprints,
 )
 from roundledger.owner.served_shards import ServedShards
@@ -136,6 +137,8 @@ class TakedownPlanner:
                         await self._downloader.fill_dataset(served, [item])
                     data = served.read_range(item)
                 self.fingerprints.append(build_fingerprint(data, is_named=True))
+                if not self._manifest.recipe.shards:
+                    self.fingerprints += build_lf_fingerprints([data])
             except RoundledgerError as error:
                 is_offline |= isinstance(error, UnavailableError)
                 self.report_note(
