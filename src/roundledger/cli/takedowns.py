@@ -129,6 +129,7 @@ def remove_data(
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
+    from roundledger.owner.shared_mirror import check_mirror_readers
     from roundledger.owner.signing import Owner
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
@@ -140,6 +141,10 @@ def remove_data(
             "that read the data. If release 0.2.0 logged one, its fraud proof can hold the text."
         )
     if (shards := owner.run.manifest.recipe.shards) and shards.url:
+        query_cluster(
+            owner.directory,
+            lambda session: check_mirror_readers(session, owner.run, action.chunks.ranges),
+        )
         print_notes(
             f"Not erased: {shards.url}. If another run reads that mirror, run `data exclude` and "
             "`data remove` there before you erase it, or that run can stop."

@@ -88,13 +88,16 @@ class ParentRun:
                 f"the data; set seed = {self.recipe.seed + 1} under [training]"
             )
 
+    def shares_mirror(self, recipe: Recipe) -> bool:
+        own, other = (item.shards and item.shards.url for item in (recipe, self.recipe))
+        return bool(own and other and _normalize_mirror_url(own) == _normalize_mirror_url(other))
+
     def check_mirror(self, recipe: Recipe) -> None:
         """Every run names its shards alike, and erases them in its own takedowns."""
-        own, parents = (item.shards and item.shards.url for item in (recipe, self.recipe))
-        if own and parents and _normalize_mirror_url(own) == _normalize_mirror_url(parents):
+        if recipe.shards and self.shares_mirror(recipe):
             raise ConfigurationError(
-                f"model.dataset_url={own} serves an earlier run, which needs its own shards; "
-                "name another directory in the new run.toml"
+                f"model.dataset_url={recipe.shards.url} serves an earlier run, which needs its own "
+                "shards; name another directory in the new run.toml"
             )
 
     def verify_model_files(self, checkpoint_path: Path, files: Mapping[Path, bytes]) -> None:

@@ -1,0 +1,67 @@
+"""Earlier releases let a successor keep its parent's `dataset_url`, which a takedown erases."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from roundledger.client.connection import Connection, connect_run
+from roundledger.client.session import Session
+from roundledger.owner.orders import fetch_orders
+from roundledger.owner.parent import ParentRun
+from roundledger.owner.requests import STATUS_TIMEOUT_MS
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import HandOver
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.takedowns import ChunkRange, merge_exclusions, merge_ranges
+
+
+async def check_mirror_readers(session: Session, run: Run, ranges: Sequence[ChunkRange]) -> None:
+    """Raise if a run that hand-overs link to `run` still needs `ranges` from the same mirror.
+
+    A run that does not answer may be gone for good, so it must not prevent the removal.
+    """
+    recipe, owner_key, readers = run.manifest.recipe, run.manifest.owner_key, list[str]()
+    connect = partial(
+        connect_run, owner_key=owner_key, system_roots=True, retry_timeout_ms=STATUS_TIMEOUT_MS
+    )
+
+    async def add_reader(other: Connection) -> None:
+        if await _needs_chunks(other, recipe, ranges):
+            readers.append(f"run {other.run.run_id.hex()} at {other.reached_url}")
+
+    with suppress(RoundledgerError):
+        manifest = run.manifest
+        while manifest.parent and manifest.parent_owner_key == owner_key:
+            async with connect(manifest.parent_urls, run_id=manifest.parent.run_id) as parent:
+                await add_reader(parent)
+                manifest = parent.run.manifest
+    with suppress(RoundledgerError):
+        urls = await _fetch_successor_urls(session, run)
+        while urls:
+            async with connect(urls) as successor:
+                if not (link := successor.run.manifest.parent) or link.run_id != run.run_id:
+                    break
+                await add_reader(successor)
+                urls = await _fetch_successor_urls(successor.session, run := successor.run)
+    if readers:
+        raise ConfigurationError(
+            f"{readers[0]} reads this data from the same dataset_url, and can stop once you erase "
+            "it there; repeat `data exclude` in that run, and try again once its earlier rounds "
+            "are final"
+        )
+
+
+async def _fetch_successor_urls(session: Session, run: Run) -> Sequence[str]:
+    actions = [order.body.action for order in reversed(await fetch_orders(session, run))]
+    return next((item.replica_urls for item in actions if isinstance(item, HandOver)), ())
+
+
+async def _needs_chunks(other: Connection, recipe: Recipe, ranges: Sequence[ChunkRange]) -> bool:
+    manifest = other.run.manifest
+    if manifest.recipe.dataset != recipe.dataset or not ParentRun(manifest).shares_mirror(recipe):
+        return False
+    exclusions = (await other.fetch_takedowns()).exclusions
+    final_round = (await other.fetch_status()).final_round
+    unread = merge_exclusions([item for item in exclusions if item.first_round <= final_round + 1])
+    return merge_ranges((*unread, *ranges)) != unread
