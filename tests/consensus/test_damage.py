@@ -1,7 +1,7 @@
 """`ReplicatedLog` with an old state file, old damage, or a wrong value in memory."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -13,6 +13,7 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.endpoints import MessageRequest, OutlineRequest
 from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
+from roundledger.storage.disk import StorageError
 from roundledger.storage.snapshot import read_snapshot
 from tests.consensus.cluster import Cluster, simulate
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
@@ -155,3 +156,19 @@ async def test_log_that_has_not_read_its_disk_takes_no_message(cluster):
 async def test_state_file_has_a_version_that_release_0_2_0_refuses(cluster):
     for replica in await cluster.wait_until_settled():
         assert msgspec.msgpack.decode(read_snapshot(replica.disk, STATE_FILE_NAME))[0] > 2
+
+
+def test_scrub_calls_no_entry_damaged_while_its_directory_is_replaced(monkeypatch, caplog):
+    cluster = Cluster(3, max_tail_bytes=1000)
+
+    async def scenario():
+        replicas = await cluster.wait_until_settled()
+        await cluster.commit(*[b"x" * 200] * 20)
+        await asyncio.sleep(1)
+        for replica in replicas:
+            open_file = Mock(side_effect=StorageError("data has been replaced"))
+            monkeypatch.setattr(replica.disk, "open_file", open_file)
+        await asyncio.sleep(10)
+
+    cluster.loop.run(scenario())
+    assert "damaged" not in caplog.text and "has been replaced" in caplog.text

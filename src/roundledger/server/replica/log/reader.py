@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import takewhile
 
 from roundledger.consensus.core import Consensus
@@ -96,7 +95,7 @@ class LogReader:
             if entry_count := await self._count_stored_entries(next_index, last_index):
                 self._record_copies(entry_count)
                 next_index += entry_count
-            elif not await self._repair_entries(next_index, last_index):
+            elif entry_count is None or not await self._repair_entries(next_index, last_index):
                 missed_indexes.append(next_index)
                 next_index += 1
                 await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
@@ -119,16 +118,23 @@ class LogReader:
         while next_index <= last_index:
             if entry_count := await self._count_stored_entries(next_index, last_index):
                 return next_index + entry_count - first_index
+            if entry_count is None:
+                break
             if not (entry_count := await self._repair_entries(next_index, last_index)):
                 break
             next_index += entry_count
         return next_index - first_index
 
-    async def _count_stored_entries(self, first_index: int, last_index: int) -> int:
-        with suppress(StorageError):
+    async def _count_stored_entries(self, first_index: int, last_index: int) -> int | None:
+        """Return 0 if the first is damaged, and None if a failure leaves that unknown."""
+        try:
             max_bytes = self._settings.max_batch_bytes
             return len(await self._read_disk(first_index, last_index, max_bytes))
-        return 0
+        except DamagedRecordError:
+            return 0
+        except StorageError as error:
+            logger.warning("cannot read log entry %d: %s", first_index, error)
+            return None
 
     async def _repair_entries(self, first_index: int, last_index: int) -> int:
         log = self._log
