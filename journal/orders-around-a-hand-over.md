@@ -9,6 +9,6 @@
 | `revoke` in the parent, and `reinstate` in the successor of a key that the parent had revoked, succeeded without changing who trains | An order applies to one ledger, and only exclusions said so | These commands and `pardon` name the missing step |
 
 Refusing those orders would be wrong: the parent still takes challenges from its keys, and reinstating a key that is not revoked has always succeeded.
-`invite` still signs for an ended run, because it must work offline.
+`invite` has [its own entry](invites-of-an-ended-run.md).
 
 **Tests.** `test_a_document_in_an_excluded_chunk_counts_during_the_hand_over` and `test_orders_about_participants_say_that_they_do_not_cross_a_hand_over` in `tests/owner/test_hand_over.py`.

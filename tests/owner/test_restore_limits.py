@@ -136,8 +136,9 @@ def test_two_computers_keep_separate_ranges_of_invite_indexes(tmp_path):
     assert set(list_new_indexes(original, 600)).isdisjoint(list_new_indexes(copy, 600))
 
 
-@expect_failure("the replicas' count reserves no index")
-def test_concurrent_invites_of_two_llama_directories_differ(tmp_path, monkeypatch):
+@pytest.mark.parametrize("method_name", ["check_counters", "save_invite_count"])
+def test_concurrent_invites_of_two_llama_directories_differ(tmp_path, monkeypatch, method_name):
+    monkeypatch.setattr("roundledger.owner.requests.STATUS_TIMEOUT_MS", 60_000)
     monkeypatch.setattr("roundledger.owner.signing._draw_skipped_count", lambda program: 0)
     path = create_small_run(tmp_path / "run", replica_count=1).directory.path
     copy, reports = shutil.copytree(path, tmp_path / "copy"), []
@@ -146,11 +147,24 @@ def test_concurrent_invites_of_two_llama_directories_differ(tmp_path, monkeypatc
         if owner.directory.path == path:
             reports.append(run_json("invite", copy))
 
-    monkeypatch.setattr(Owner, "save_invite_count", invite_from_copy)
+    monkeypatch.setattr(Owner, "save_invite_count", lambda owner: None)  # As on two computers.
+    monkeypatch.setattr(Owner, method_name, invite_from_copy)
     with start_cluster(path):
         shutil.copy(path / "ephemeral-urls.toml", copy / "urls.toml")
         indexes = run_json("invite", path)["participant_indexes"]
-    assert indexes != reports[0]["participant_indexes"]
+    assert sorted(indexes + reports[0]["participant_indexes"]) == [0, 1]
+
+
+def test_reinstate_knows_the_invites_of_another_computer(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.requests.STATUS_TIMEOUT_MS", 60_000)
+    monkeypatch.setattr(Owner, "save_invite_count", lambda owner: None)
+    path = create_small_run(tmp_path / "run", replica_count=1).directory.path
+    copy = shutil.copytree(path, tmp_path / "copy")
+    with start_cluster(path):
+        shutil.copy(path / "ephemeral-urls.toml", copy / "urls.toml")
+        (index,) = run_json("invite", copy)["participant_indexes"]
+        run_json("revoke", copy, index)
+        run_json("reinstate", path, index, "--output", tmp_path / "order")
 
 
 def test_replicas_keep_only_the_invite_count_of_the_owner(tmp_path):

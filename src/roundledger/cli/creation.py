@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import shlex
 import sys
+from collections.abc import Collection
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -24,6 +25,7 @@ from roundledger.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.api.ownership import InviteCountReply
     from roundledger.protocol.manifest import Manifest
 
 _UNCHECKED_PARENT = (
@@ -231,6 +233,24 @@ def report_run(owner: Owner, as_json: bool) -> None:
     )
 
 
+def _check_run_needs_hosts(
+    owner: Owner, role: InviteRole, replies: Collection[InviteCountReply]
+) -> None:
+    """A complete run opens no round, but still takes the challenges of `audit --round`."""
+    advice = "To let somebody check its final rounds, pass --role auditor"
+    message = f"the run was handed over, so run `invite` on its successor's directory. {advice}"
+    if any(reply.is_handed_over for reply in replies):
+        raise ConfigurationError(message)
+    if not replies and (marker_path := owner.directory.handover_marker_path).exists():
+        raise ConfigurationError(
+            f"{message}. If a restore has undone the hand-over, delete {marker_path}"
+        )
+    if any(reply.is_run_complete for reply in replies):
+        if role == InviteRole.HOST:
+            raise ConfigurationError(f"the run has ended, so it needs no host. {advice}")
+        print_notes("The run has ended, so its invites serve only for `audit --round`.")
+
+
 def create_invites(
     directory: RunDirectoryArgument,
     count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
@@ -254,26 +274,31 @@ def create_invites(
     import asyncio
 
     from roundledger.client.invitation import format_invitation
-    from roundledger.owner.requests import exchange_invite_count
+    from roundledger.owner.requests import exchange_invite_count, reserve_invite_indexes
     from roundledger.owner.signing import Owner
     from roundledger.storage.local_files import write_file
 
     check_new_file(output)
     owner = Owner(directory)
-    reached = asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
+    replies = asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
+    # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
+    role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
+    if role != InviteRole.AUDITOR:
+        _check_run_needs_hosts(owner, role, replies.values())
     refresh_restored_counters(
         owner, "In a Llama or plug-in run, an invite can repeat the index of one since the backup."
     )
-    # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
-    role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
+    owner.check_counters()  # A failure after the reservation would leave its indexes unused.
     invitations = owner.create_invitations(
         count,
         is_host=role != InviteRole.AUDITOR,
         is_auditor=role != InviteRole.HOST,
         operator=operator,
+        reserve_indexes=lambda indexes: asyncio.run(
+            reserve_invite_indexes(owner, list(replies), indexes)
+        ),
     )
     owner.save_invite_count()
-    asyncio.run(exchange_invite_count(owner, reached))
     tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
     indexes = (
         f"participants {min(tokens)}-{max(tokens)}" if count > 1 else f"participant {min(tokens)}"

@@ -280,11 +280,14 @@ def issue_order(directory: Path, action: Action, output: Path | None, as_json: b
 
     from roundledger.owner.requests import exchange_invite_count
     from roundledger.owner.signing import Owner
-    from roundledger.protocol.orders import Revoke
+    from roundledger.protocol.orders import Pardon, Reinstate, Revoke
 
     owner = Owner(directory)
     prepare_signing(owner, output)
-    if isinstance(action, Revoke) and max(action.participant_indexes) >= owner.count_invites():
+    if (
+        isinstance(action, Revoke | Reinstate | Pardon)
+        and max(action.participant_indexes) >= owner.count_invites()
+    ):
         asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
     sign_or_issue(owner, action, output, as_json)
 

@@ -52,6 +52,8 @@ class RunDirectory:
         self.invite_count_path = path / "invite-count.bin"
         # Tells whether that file is a copy too.
         self.invite_identity_path = path / "invite-identity.bin"
+        # Tells `invite` of a hand-over after the run's nodes have stopped.
+        self.handover_marker_path = self.owner_path / "handed-over"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -54,6 +54,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import merge_ranges
+from roundledger.storage.local_files import write_file
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
 from roundledger.training.dataset import Dataset, PartialDataset
@@ -157,6 +158,8 @@ class Predecessor:
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             try:
                 round_number = await self._wait_for_checkpoint(session)
+                with suppress(RoundledgerError, OSError):  # The successor does not need it.
+                    write_file(self.owner.directory.handover_marker_path, b"")
                 return await self._fetch_parent(session, round_number, urls, successor)
             except RoundledgerError as error:
                 raise ConfigurationError(

@@ -15,6 +15,7 @@ from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.ownership import (
     EXCHANGE_INVITE_COUNT,
     GET_USED_NUMBERS,
+    InviteCountReply,
     IssuedInvites,
     IssuedInvitesMessage,
 )
@@ -72,24 +73,46 @@ async def refresh_counters(owner: Owner) -> None:
     owner.skip_used_numbers(used.invite_count, used.order_count)
 
 
-async def exchange_invite_count(owner: Owner, replica_names: Sequence[str]) -> list[str]:
-    """Raise the counts of `owner` and of each replica to the other's. Return who answered."""
-    run, own_count, counts = owner.run, owner.count_invites(), dict[str, int]()
-    request = IssuedInvitesMessage(owner.key.sign(run.run_id, IssuedInvites(own_count)))
+async def _send_invite_count(
+    owner: Owner, replica_name: str, invite_count: int, first_index: int | None = None
+) -> InviteCountReply | None:
+    run_id = owner.run.run_id
+    request = IssuedInvitesMessage(owner.key.sign(run_id, IssuedInvites(invite_count)), first_index)
+    with suppress(RoundledgerError):  # `invite` also works offline.
+        async with _create_transport(owner.directory) as transport:
+            reply = await transport.call(
+                replica_name, EXCHANGE_INVITE_COUNT, request, timeout_ms=STATUS_TIMEOUT_MS
+            )
+        verify_signature(run_id, reply.issued, owner.key.public_key)
+        return reply
+    return None
 
-    async def ask_replica(name: str) -> None:
-        with suppress(RoundledgerError):  # `invite` also works offline.
-            async with _create_transport(owner.directory) as transport:
-                reply = await transport.call(
-                    name, EXCHANGE_INVITE_COUNT, request, timeout_ms=STATUS_TIMEOUT_MS
-                )
-            issued = verify_signature(run.run_id, reply.issued, owner.key.public_key)
-            counts[name] = issued.invite_count
 
-    await asyncio.gather(*map(ask_replica, replica_names))
-    if (highest_count := max(counts.values(), default=0)) > own_count:
+async def exchange_invite_count(
+    owner: Owner, replica_names: Sequence[str]
+) -> dict[str, InviteCountReply]:
+    """Raise the counts of `owner` and of each replica to the other's. Return the replies."""
+    own_count = owner.count_invites()
+    results = await asyncio.gather(
+        *(_send_invite_count(owner, name, own_count) for name in replica_names)
+    )
+    replies = {name: reply for name, reply in zip(replica_names, results, strict=True) if reply}
+    counts = (reply.issued.body.invite_count for reply in replies.values())
+    if (highest_count := max(counts, default=0)) > own_count:
         owner.raise_invite_count(highest_count)
-    return list(counts)
+    return replies
+
+
+async def reserve_invite_indexes(
+    owner: Owner, replica_names: Sequence[str], indexes: range
+) -> int | None:
+    """Return the count of a replica that refuses `indexes`, or None if none does."""
+    # In a fixed order, so that the loser of a race has reserved nothing and leaves no gap.
+    for name in sorted(replica_names):
+        reply = await _send_invite_count(owner, name, indexes.stop, indexes.start)
+        if reply and reply.is_reservation_refused:
+            return reply.issued.body.invite_count
+    return None
 
 
 async def fetch_best_status(directory: RunDirectory) -> Status:

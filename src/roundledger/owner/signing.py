@@ -3,7 +3,7 @@
 import secrets
 import time
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Literal
@@ -56,6 +56,7 @@ MAX_INVITES_PER_CALL = 100_000
 # Nothing records the unredeemed invites after a backup, so a restore skips more than those. The
 # random part separates two restores of one backup.
 MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES = 100_000, 10_000_000
+MAX_RESERVATION_ATTEMPTS = 100
 # Keeps an order below the size limit of a request.
 MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
@@ -63,6 +64,8 @@ _COUNTERS_FILE = "counters.bin"
 _ORIGINAL_NUMBERS_FILE = "original-numbers.bin"
 _NumberKind = Literal["order-number", "key-generation"]
 _SecretAction = ReplaceReplicaKey | ReplaceBeacon
+# Returns the first free participant index if it refuses the range, or else None.
+_IndexReserver = Callable[[range], int | None]
 
 
 class _Counters(Record, frozen=True):
@@ -136,6 +139,7 @@ class Owner:
         is_host: bool = True,
         is_auditor: bool = False,
         operator: str | None = None,
+        reserve_indexes: _IndexReserver | None = None,
     ) -> list[Invitation]:
         """Return invitations for the next `count` participant indexes, which start at 0."""
         if not 0 <= count <= MAX_INVITES_PER_CALL:
@@ -147,7 +151,8 @@ class Owner:
             raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
         replica_urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
         operator_seed = None if operator is None else self._derive_invite_seed(operator)
-        first_index = self._advance_counters(invite_count=count).invite_count - count
+        counters = self._advance_counters(invite_count=count, reserve_indexes=reserve_indexes)
+        first_index = counters.invite_count - count
         invitations = []
         for participant_index in range(first_index, first_index + count):
             seed = operator_seed or generate_seed()
@@ -312,6 +317,18 @@ class Owner:
             return identity == _identify_file(self.directory.invite_count_path)
         return False
 
+    def _reserve_range(self, first_index: int, count: int, reserve_indexes: _IndexReserver) -> int:
+        """Return the start of `count` reserved indexes, which is at least `first_index`."""
+        for _ in range(MAX_RESERVATION_ATTEMPTS):
+            if (free_index := reserve_indexes(range(first_index, first_index + count))) is None:
+                return first_index
+            skipped_count = _draw_skipped_count(self.run.manifest.recipe.program)
+            first_index = max(first_index, free_index) + skipped_count
+        raise ConfigurationError(
+            f"the replicas refused {MAX_RESERVATION_ATTEMPTS} ranges of participant indexes; "
+            "repeat the command once no other copy of this directory runs `invite`"
+        )
+
     def _advance_counters(
         self,
         *,
@@ -319,6 +336,7 @@ class Owner:
         min_index: int = 0,
         signs_order: bool = False,
         used: _Counters | None = None,
+        reserve_indexes: _IndexReserver | None = None,
     ) -> _Counters:
         """Return the new counters once they are durable. `used` has the numbers of the ledger."""
         directory = self.directory
@@ -328,6 +346,8 @@ class Owner:
             is_copied = may_be_restored and not self._is_invite_count_original()
             if is_copied or next_index > stored.invite_count:
                 next_index += _draw_skipped_count(self.run.manifest.recipe.program)
+            if reserve_indexes:
+                next_index = self._reserve_range(next_index, invite_count, reserve_indexes)
             last_number = max(stored.order_count, used.order_count if used else 0)
             if signs_order:
                 # A restore can leave no trace, and the order files from before it stay valid.

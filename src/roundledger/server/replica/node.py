@@ -23,6 +23,7 @@ from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
+from roundledger.server.replica.api.invite_counts import InviteCountService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
@@ -140,6 +141,7 @@ class Replica:
             self.log, applier, history, self._liveness.presence, voided
         )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
+        self._invite_counts = InviteCountService(cluster, self.state)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
@@ -164,6 +166,7 @@ class Replica:
                 self._cluster.forks.report_problems,
                 self._record_origin,
                 self._publish_state,
+                self._invite_counts.copy_counts,
                 self._history.run,
                 self.voided_passes.run,
                 self.applier.run,
@@ -198,6 +201,7 @@ class Replica:
         pardon_count = sum(map(len, self.state.audits.pardons.values()))
         # Until it has rejoined, a replica cannot know what it lacks.
         min_uncopied_count = int(not self.log.has_rejoined)
+        lacks_invite_count = not self._invite_counts.has_copied_counts()
         return {
             **{name: value for name, value in optional.items() if isinstance(value, int | float)},
             "roundledger_lapsed_auditors": len(self.state.audits.pool.lapsed),
@@ -211,7 +215,7 @@ class Replica:
             "roundledger_replica_failed_checks_total": self._leader.failed_check_count,
             "roundledger_replica_confirmed_log_index": self._checker.confirmed_index,
             "roundledger_replica_uncopied_entries": max(
-                self.log.uncopied_entry_count, min_uncopied_count
+                self.log.uncopied_entry_count, min_uncopied_count, int(lacks_invite_count)
             ),
             "roundledger_replica_uncopied_rounds": max(
                 self._history.uncopied_round_count, min_uncopied_count
@@ -322,6 +326,7 @@ class Replica:
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
         self._notices.bind_endpoints(self.service)
+        self._invite_counts.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)

@@ -1,32 +1,23 @@
-"""Answers the endpoints of `protocol.api.ownership`."""
+"""Answers the endpoints of `protocol.api.ownership`, except for the invite count."""
 
-import asyncio
-import threading
 from bisect import bisect_right
-from contextlib import suppress
 
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
-from roundledger.storage.disk import DamagedRecordError, StorageError
-from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
 # A list of orders ends with the one that reaches this size.
 MAX_LISTED_ORDER_BYTES = 64 * 1024
-INVITE_COUNT_NAME = "invite-count-1"
 
 
 class OwnershipService:
     def __init__(self, context: NodeContext, applier: Applier) -> None:
         self._invites = context.inherited_invites
-        self._disk = context.disk
-        self._invite_count_lock = threading.Lock()
         self._applier = applier
         self._state = applier.state
 
@@ -35,32 +26,6 @@ class OwnershipService:
         service.bind(ownership.LIST_ORDERS, self.list_orders)
         service.bind(ownership.GET_TAKEDOWNS, self.get_takedowns)
         service.bind(ownership.CLAIM_INVITE, self.claim_invite)
-        service.bind(ownership.EXCHANGE_INVITE_COUNT, self.exchange_invite_count)
-
-    async def exchange_invite_count(
-        self, request: ownership.IssuedInvitesMessage
-    ) -> ownership.IssuedInvitesMessage:
-        """The ledger knows only redeemed invites, and the owner's computer can lose the others."""
-        count = self._verify_invite_count(request)
-        try:
-            return await asyncio.to_thread(self._store_highest_count, request, count)
-        except StorageError as error:
-            raise UnavailableError("this replica cannot store the invite count") from error
-
-    def _verify_invite_count(self, message: ownership.IssuedInvitesMessage) -> int:
-        state = self._state
-        return verify_signature(state.run_id, message.issued, state.manifest.owner_key).invite_count
-
-    def _store_highest_count(
-        self, request: ownership.IssuedInvitesMessage, count: int
-    ) -> ownership.IssuedInvitesMessage:
-        with self._invite_count_lock:
-            with suppress(DamagedRecordError, VerificationError):
-                stored = decode(read_snapshot(self._disk, INVITE_COUNT_NAME), type(request))
-                if self._verify_invite_count(stored) >= count:
-                    return stored
-            write_snapshot(self._disk, INVITE_COUNT_NAME, encode(request))
-        return request
 
     async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
         index = request.claim.body.participant_index
