@@ -25,6 +25,10 @@ RETRY_DELAY_MS = 1_000
 logger = logging.getLogger(__name__)
 
 
+class VolumeError(StorageError):
+    """A read has failed, and so has the probe of its volume."""
+
+
 def create_probed_disk(disk: Disk, fallback_name: str) -> Disk:
     """A read raises `DamagedRecordError` only if it keeps failing while other reads work.
 
@@ -64,7 +68,7 @@ class _ProbedDisk:
         try:
             data = self._repeat_read(file, offset, size)
         except StorageError as probe_error:
-            raise StorageError(f"{error}, and the volume fails: {probe_error}") from error
+            raise VolumeError(f"{error}, and the volume fails: {probe_error}") from error
         if data is None:
             raise error
         return data

@@ -1,14 +1,15 @@
 """Opens the stored log without taking a passing read error for damage.
 
-Recovery drops what it cannot read. Replicas that share a volume would all drop the same entries.
+Recovery and repair drop what they cannot read. Replicas that share a volume would all drop the
+same entries.
 """
 
 import asyncio
 import logging
 from typing import Any, NoReturn, cast
 
-from roundledger.server.probed_disk import ErrorHandlingFile
-from roundledger.server.replica.log.store import LogStore
+from roundledger.server.probed_disk import ErrorHandlingFile, VolumeError, create_probed_disk
+from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 
 RETRY_DELAY_MS = 1_000
@@ -25,10 +26,14 @@ class _ReadError(StorageError):
 
 
 class _StrictDisk:
-    """While `is_strict`, a read error does not count as damage, except in `damaged_name`."""
+    """While `is_strict`, a read error does not count as damage, except in `damaged_name`.
+
+    Otherwise it counts only if a probe shows that the volume works.
+    """
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
+        self._probed_disk = create_probed_disk(disk, STATE_FILE_NAME)
         self.is_strict = True
         self.damaged_name: str | None = None
 
@@ -39,9 +44,9 @@ class _StrictDisk:
         def raise_read_error(error: DamagedRecordError, *_: int) -> NoReturn:
             raise _ReadError(str(error), name) from error
 
-        file = self._disk.open_file(name, **options)
-        is_strict = self.is_strict and name != self.damaged_name
-        return ErrorHandlingFile(file, raise_read_error) if is_strict else file
+        if self.is_strict and name != self.damaged_name:
+            return ErrorHandlingFile(self._disk.open_file(name, **options), raise_read_error)
+        return self._probed_disk.open_file(name, **options)
 
 
 async def open_log_store(disk: Disk, *, is_only_copy: bool, synced_index: int = 0) -> LogStore:
@@ -55,10 +60,10 @@ async def open_log_store(disk: Disk, *, is_only_copy: bool, synced_index: int = 
                 is_only_copy=is_only_copy,
                 synced_index=synced_index,
             )
-        except _ReadError as error:
+        except (_ReadError, VolumeError) as error:
             logger.error("cannot open the replicated log: %s", error)
             attempt_count += 1
-            if attempt_count == MAX_READ_ATTEMPTS:
+            if attempt_count == MAX_READ_ATTEMPTS and isinstance(error, _ReadError):
                 strict_disk.damaged_name = error.file_name
             await asyncio.sleep(RETRY_DELAY_MS / 1000)
         else:

@@ -16,6 +16,8 @@ from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.server.probed_disk import create_probed_disk
+from roundledger.server.replica.log.store import STATE_FILE_NAME
 from roundledger.server.replica.state.snapshots import Snapshot
 from roundledger.server.replica.state.summaries import build_summary
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
@@ -116,7 +118,7 @@ class HistoryDirectory:
     """Until it opens, each use tries again. Peers and the log can supply every record meanwhile."""
 
     def __init__(self, disk: Disk, directory: str) -> None:
-        self._disk = disk
+        self._disk = create_probed_disk(disk, STATE_FILE_NAME)
         self._directory = directory
         self._lock = threading.Lock()
         self._log: RecordLog | None = None
