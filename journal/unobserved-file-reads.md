@@ -64,7 +64,7 @@ Files outside Python packages, such as system libraries, are not compared. They 
 
 **Open.** A script without `may_restart_process=True` must be started again by its user. A process cannot discard what a plug-in or its native code has kept, so continuing
 could convict it. `test_signing_resumes_after_a_failed_read_during_an_installation` is expected to fail. The same holds for a referee whose plug-in opened a file
-while it was missing. No attempt was made to restart it automatically.
+while it was missing. An attempt restarted it like a volunteer, and it then convicted a cheater in two tests on real processes. That change was finished too late for an independent test, and was left out.
 
 ## Tests
 

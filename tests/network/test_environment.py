@@ -157,6 +157,36 @@ def test_proxy_with_tls_needs_a_certificate_of_the_system_roots(tmp_path, monkey
         call_through_proxy(tmp_path, monkeypatch, setting, context=context)
 
 
+@pytest.mark.xfail(
+    asyncio.sslproto.SSLProtocol._abort.__code__.co_argcount == 1,
+    strict=True,
+    raises=AssertionError,
+    reason="this asyncio raises TypeError when it aborts TLS inside TLS",
+)
+def test_tls_proxy_that_closes_a_tunnel_causes_no_traceback(tmp_path, monkeypatch, caplog):
+    async def close_tunnel(reader, writer):
+        with closing(writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            await reader.read(65536)
+
+    async def scenario():
+        context = build_context(tmp_path, authority)
+        server = await asyncio.start_server(close_tunnel, "127.0.0.1", 0, ssl=context)
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        monkeypatch.setenv("https_proxy", url)
+        with closing(server), pytest.raises(UnavailableError):
+            async with HttpTransport({"node": url}, TRUST) as transport:
+                await transport.call("node", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+
+    authority = RunAuthority(RUN_ID, b"x" * 32)
+    (tmp_path / "roots.pem").write_bytes(authority.root_certificate)
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "roots.pem"))
+    monkeypatch.setenv("no_proxy", "")
+    asyncio.run(scenario())
+    assert "Traceback" not in caplog.text
+
+
 def test_proxy_errors_name_the_cause_but_not_the_password(tmp_path, monkeypatch):
     with pytest.raises(UnavailableError, match="refused the tunnel with status 407") as raised:
         call_through_proxy(tmp_path, monkeypatch, "http://a:secret@127.0.0.1:{port}", status=407)
