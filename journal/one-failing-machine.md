@@ -50,6 +50,9 @@ votes of suspended replicas do not count when a long partition moves from one mi
 messages in them. A lease would tell them apart if C leads, but a suspended virtual machine cannot measure its pause, and no
 promise depends on a clock.
 
+Seed 36004264 ended in this wait on 1561ae4. The leader's writes hung at 1.7 s, the next leader came only at 6.4 s in term 5, and the two others restarted at 12.7 s,
+before its 8 s until a suspension had passed. Why the elections of terms 2 to 4 failed was not traced.
+
 A replica with a broken disk attempts no write while the ledger is idle, so it is suspended only once entries arrive.
 
 A suspension that a broken disk kept from committing has [its own entry](uncommitted-suspension.md).

@@ -46,7 +46,7 @@ The test is `test_invite_continues_from_the_count_that_the_replicas_keep`. On re
 **No fix exists** if the last `invite` reached no replica, or if those replicas are restored or unreachable too. The command then reads the same bytes whether or not invites were lost.
 A harmless copy of a Llama run must get exactly the remaining indexes of its shuffle, and in the other history one of those is taken. A snapshot looks like no copy at all.
 
-A replacement replica [copies the count](invite-count-of-a-replacement.md) from its peers.
+A replacement replica gets the count [only from the next `invite`](invite-count-of-a-replacement.md).
 
 An independent test of this fix found a regression. Two computers with one decoder run had had separate ranges since the copy's jump. Both now continued from one count, so 600 of 600 indexes
 repeated when one was offline or both invited at once. A higher count proves that another copy exists, so it causes the jump too (`test_two_computers_keep_separate_ranges_of_invite_indexes`).

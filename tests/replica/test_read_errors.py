@@ -33,7 +33,8 @@ def fail_random_reads(seed):
 
 
 @pytest.mark.parametrize("is_starting", [False, True])
-def test_intermittent_read_errors_erase_no_log_entry(is_starting):
+def test_intermittent_read_errors_erase_no_log_entry(monkeypatch, is_starting):
+    monkeypatch.setattr("roundledger.server.replica.log.opening.MAX_READ_ATTEMPTS", 1)
     disk = MemoryDisk()
     RecordLog(disk, LOG_DIRECTORY).append(_encode_entries(ENTRIES))
 

@@ -141,7 +141,7 @@ class Replica:
             self.log, applier, history, self._liveness.presence, voided
         )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
-        self._invite_counts = InviteCountService(cluster, self.state)
+        self._invite_counts = InviteCountService(context.disk, self.state)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
@@ -166,7 +166,6 @@ class Replica:
                 self._cluster.forks.report_problems,
                 self._record_origin,
                 self._publish_state,
-                self._invite_counts.copy_counts,
                 self._history.run,
                 self.voided_passes.run,
                 self.applier.run,
@@ -201,7 +200,6 @@ class Replica:
         pardon_count = sum(map(len, self.state.audits.pardons.values()))
         # Until it has rejoined, a replica cannot know what it lacks.
         min_uncopied_count = int(not self.log.has_rejoined)
-        lacks_invite_count = not self._invite_counts.has_copied_counts()
         return {
             **{name: value for name, value in optional.items() if isinstance(value, int | float)},
             "roundledger_lapsed_auditors": len(self.state.audits.pool.lapsed),
@@ -215,7 +213,7 @@ class Replica:
             "roundledger_replica_failed_checks_total": self._leader.failed_check_count,
             "roundledger_replica_confirmed_log_index": self._checker.confirmed_index,
             "roundledger_replica_uncopied_entries": max(
-                self.log.uncopied_entry_count, min_uncopied_count, int(lacks_invite_count)
+                self.log.uncopied_entry_count, min_uncopied_count
             ),
             "roundledger_replica_uncopied_rounds": max(
                 self._history.uncopied_round_count, min_uncopied_count

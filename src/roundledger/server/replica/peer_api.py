@@ -1,15 +1,13 @@
 """Endpoints that replicas call on each other, besides those of the replicated log."""
 
 from roundledger.protocol.api import nodes
-from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.ownership import IssuedInvites
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import define_replica_endpoint
-from roundledger.protocol.signatures import Signature, Signed
+from roundledger.protocol.signatures import Signature
 
 # How long a call to another replica may make no progress.
 PEER_TIMEOUT_MS = 5_000
@@ -76,10 +74,6 @@ class StateCheckRequest(CheckedMessage, frozen=True):
     log_index: Positive
 
 
-class StoredInviteCount(Message, frozen=True):
-    issued: Signed[IssuedInvites] | None
-
-
 # These three are never forwarded again, so stale views of the leader cannot form a cycle.
 LEADER_PROPOSE = define_replica_endpoint(
     "leader_propose", nodes.ProposeRequest, nodes.ProposeReply, "A forwarded `propose`."
@@ -104,9 +98,6 @@ GET_STORED_ROUND = define_replica_endpoint(
 )
 GET_STATE_CHECK = define_replica_endpoint(
     "get_state_check", StateCheckRequest, nodes.StateCheck, "This replica's digests of its state."
-)
-COPY_INVITE_COUNT = define_replica_endpoint(
-    "copy_invite_count", Empty, StoredInviteCount, "The owner's invite count on this replica."
 )
 COPY_SNAPSHOT = define_replica_endpoint(
     "copy_snapshot", nodes.SnapshotRequest, StoredBytesReply, "The latest confirmed snapshot file."

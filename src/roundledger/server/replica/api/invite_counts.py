@@ -10,48 +10,26 @@ from contextlib import suppress
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api import ownership
-from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.ownership import IssuedInvites, IssuedInvitesMessage
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import Signed, verify_signature
-from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.peer_api import COPY_INVITE_COUNT, StoredInviteCount
-from roundledger.storage.disk import DamagedRecordError, StorageError
+from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
 INVITE_COUNT_NAME = "invite-count-1"
-COPY_RETRY_INTERVAL_MS = 1_000
 
 
 class InviteCountService:
-    def __init__(self, cluster: Cluster, state: LedgerState) -> None:
-        self._cluster = cluster
-        self._disk = cluster.context.disk
+    def __init__(self, disk: Disk, state: LedgerState) -> None:
+        self._disk = disk
         self._state = state
         self._write_lock = threading.Lock()
-        self._uncopied_names = set(cluster.peer_names)
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(ownership.EXCHANGE_INVITE_COUNT, self.exchange_count)
-        service.bind(COPY_INVITE_COUNT, self.get_stored_count)
-
-    async def copy_counts(self) -> None:
-        """Ask each peer once, because this replica may have a new or an old disk."""
-        async with asyncio.TaskGroup() as tasks:
-            for name in self._cluster.peer_names:
-                tasks.create_task(self._copy_count(name))
-
-    def has_copied_counts(self) -> bool:
-        return self._uncopied_names.isdisjoint(self._cluster.list_unsuspended_peers())
-
-    async def get_stored_count(self, _: Empty) -> StoredInviteCount:
-        try:
-            return StoredInviteCount(await asyncio.to_thread(self._read_count))
-        except StorageError as error:
-            raise UnavailableError("this replica cannot read the invite count") from error
 
     async def exchange_count(self, request: IssuedInvitesMessage) -> ownership.InviteCountReply:
         self._verify_count(request.issued)
@@ -62,17 +40,6 @@ class InviteCountService:
         is_complete = self._state.is_run_complete
         is_handed_over = is_complete and find_handover(self._state) is not None
         return ownership.InviteCountReply(issued, is_refused, is_complete, is_handed_over)
-
-    async def _copy_count(self, peer_name: str) -> None:
-        while True:
-            with suppress(RequestError, StorageError, VerificationError):
-                reply = await self._cluster.call_replica(peer_name, COPY_INVITE_COUNT, Empty())
-                if issued := reply.issued:
-                    self._verify_count(issued)
-                    await asyncio.to_thread(self._store_highest_count, IssuedInvitesMessage(issued))
-                self._uncopied_names.discard(peer_name)
-                return
-            await asyncio.sleep(COPY_RETRY_INTERVAL_MS / 1000)
 
     def _verify_count(self, issued: Signed[IssuedInvites]) -> None:
         verify_signature(self._state.run_id, issued, self._state.manifest.owner_key)
