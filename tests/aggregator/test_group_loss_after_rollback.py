@@ -181,3 +181,43 @@ def test_a_false_struck_header_is_irreproducible_only_if_its_update_is(forgery_t
             await member.store.read_struck(2, header.update_digest)
 
     cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("returns_before_finality", [False, True])
+def test_a_struck_fake_is_copied_once_its_only_holder_returns(returns_before_finality):
+    cluster = create_cluster(
+        policy_type=PolicyV2, start_host_count=HOST_COUNT + 1, last_round=1, window_ms=60_000
+    )
+    holder_name, *other_names = cluster.run.manifest.list_group_names(0)
+
+    def has_checked_strike(state):
+        struck = state.rounds[1].struck.values() if state.head_round else ()
+        return any(item.finding for item in struck)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(HOST_COUNT):
+            cluster.start_participant(index)
+        cluster.start_participant(HOST_COUNT, behaviors=[RandomizeUpdate()])
+        [struck] = (await cluster.wait_for_state(has_checked_strike)).rounds[1].struck.values()
+        await asyncio.sleep(1)
+        cluster.kill_process(holder_name)
+        for name in other_names:
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+            cluster.start_node(name)
+        await asyncio.sleep(20)
+        members = [cluster.nodes[name].members[0] for name in other_names]
+        assert all(member.is_ready() and member.count_incomplete_rounds() for member in members)
+        if not returns_before_finality:
+            async with asyncio.timeout(90):
+                await wait_for_completion(cluster)
+        cluster.start_node(holder_name)
+        await asyncio.sleep(10)
+        for member in members:
+            assert member.store.ledger.state.final_round == int(not returns_before_finality)
+            assert not member.count_incomplete_rounds()
+            await member.store.read_struck(1, struck.header.update_digest)
+
+    cluster.loop.run(run_scenario())

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
 from functools import partial
 
 from roundledger.ledger.state import Round
@@ -54,6 +53,9 @@ class OpenRoundRepairer:
         self._restorer = restorer
         # The rounds with a delta or a struck update that the group did not supply.
         self._uncopied_rounds: set[int] = set()
+        # Struck fakes that only a member or an archive that has not answered can have.
+        # They delay no round's finality, but are not lost until every source has answered.
+        self._unreachable_digests: set[Digest] = set()
         # The objects of later entries may still arrive without repair.
         self._awaited_log_index = 0
         self._fetch_delta = partial(fetch_delta, store, peers)
@@ -73,12 +75,12 @@ class OpenRoundRepairer:
         store, number = self._store, round_.round_number
         commits = filter(None, (round_.commit, *store.ledger.list_abandoned_commits(number)))
         digests = {commit.results[store.stripe.index].delta for commit in commits}
+        digests.update(item.header.update_digest for item in round_.struck.values())
         digests -= store.irreproducible_digests
         if round_.phase is not Phase.ABANDONED and not store.holds_updates(round_):
             digests.update(item.header.update_digest for item in round_.contributions.values())
         return (
             all(store.rounds.holds(number, digest) for digest in digests)
-            and not self._list_missing_struck(round_)
             and number not in store.rounds.suspect_rounds
         )
 
@@ -180,20 +182,30 @@ class OpenRoundRepairer:
             raise UnavailableError("its re-execution needs the weights of the round before it")
         return self._store.ledger.state.get_stripe_weights(header)
 
-    def _list_missing_struck(self, round_: Round) -> list[tuple[SignedHeader, Finding | None]]:
+    def _list_missing_struck(
+        self, round_: Round, *, includes_unreachable: bool = False
+    ) -> list[tuple[SignedHeader, Finding | None]]:
         return [
             (item.signed_header, item.finding)
             for item in round_.struck.values()
             if item.header.update_digest not in self._store.irreproducible_digests
+            and (includes_unreachable or item.header.update_digest not in self._unreachable_digests)
             and not self._store.rounds.holds(round_.round_number, item.header.update_digest)
         ]
 
     async def _repair_struck(self, round_: Round, _log_index: int) -> None:
-        store = self._store
-        for header, finding in self._list_missing_struck(round_):
-            with suppress(RequestError):
+        store, outage = self._store, None
+        for header, finding in self._list_missing_struck(round_, includes_unreachable=True):
+            try:
                 await store.store_updates([await fetch_struck(store, self._peers, header)])
                 continue
+            except NotFoundError:
+                missing_digests = store.irreproducible_digests
+            except RequestError as error:
+                missing_digests = self._unreachable_digests
+                if header.body.update_digest in missing_digests:
+                    outage = error
+                    continue
             is_lost = await self._restorer.copy_batch(round_.round_number, [header])
             if not (is_lost and finding and round_.round_number in store.ledger.state.rounds):
                 continue
@@ -201,8 +213,10 @@ class OpenRoundRepairer:
                 weights = self._require_base_weights(header)
                 if await self._restorer.reexecute_struck(header, finding, weights):
                     continue
-            store.irreproducible_digests.add(header.body.update_digest)
+            missing_digests.add(header.body.update_digest)
             store.changes.notify()
+        if outage:
+            raise outage
 
     async def _repair_deltas(self, round_: Round, log_index: int) -> None:
         stripe_index, number = self._store.stripe.index, round_.round_number
