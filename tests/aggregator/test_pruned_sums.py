@@ -10,6 +10,7 @@ from roundledger.protocol.api.reads import GET_CERTIFICATE
 from roundledger.protocol.history import Variation
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, Exclusion
+from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions, sum_metric
@@ -229,3 +230,22 @@ async def test_a_round_that_is_restored_during_another_pruning_is_pruned_again()
     is_released.set()
     await asyncio.sleep(30)
     assert cluster.count_local_rounds(0) == 1
+
+
+@run_simulated
+async def test_a_new_archive_has_lost_no_round_that_an_earlier_release_pruned():
+    cluster = await Cluster(retention_rounds=1).start()
+    await cluster.run_rounds(40, is_finalized=True)
+    await cluster.wait_for_history()
+    for node in cluster.nodes.values():
+        history = node.members[0].store.history
+        index = FinalIndex((await history.read_index(1)).commit, Location.PRUNED)
+        await history.write_result(index, await history.read_result(1))
+        await history.delete_other_copies(index)
+    cluster.archive = create_archive()
+    cluster.restart_nodes()
+    await asyncio.sleep(120)
+    for node_index, node in cluster.nodes.items():
+        assert cluster.get_metric(node_index, "archive_lost_objects_total") == 0
+        assert await node.members[0].store.archive.find_index(1) == index
+        assert 1 not in node.members[0].store.unarchived_rounds

@@ -58,6 +58,11 @@ class ArchiveScrubber:
         async with store.history.lock_round(number):
             with suppress(UnavailableError):
                 await restore_parity(store, self._peers, number)
+        if index.location is Location.PRUNED and not await self._archive.find_index(number):
+            # This proves no loss: release 0.2.0 may have pruned the round without an archive.
+            store.unarchived_rounds.add(number)
+            store.changes.notify()
+            return
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         for block_index, digest in enumerate(index.block_digests):
             byte_count = min(ARCHIVE_BLOCK_BYTES, total_bytes - block_index * ARCHIVE_BLOCK_BYTES)
