@@ -263,3 +263,21 @@ async def test_retry_before_a_round_reopens_on_the_same_base_is_not_refused():
         await cluster.send_upload(0, upload)
     cluster.replica.open_round()
     assert await cluster.send_upload(0, upload) == "accepted"
+
+
+@run_simulated
+async def test_retry_for_a_later_abandoned_round_on_unchanged_weights_is_not_refused():
+    cluster = await Cluster(2).start()
+    for _ in range(2):
+        cluster.replica.open_round()
+        zeros = [bytes(len(upload.payload)) for upload in cluster.build_uploads(0)]
+        for host_index in (1, 0):
+            [upload] = cluster.build_uploads(host_index, payloads=zeros)
+            await cluster.submit_uploads([upload])
+        await wait_until(lambda: len(cluster.state.open_round.contributions) == 2)
+        await cluster.close_round()
+    cluster.replica.convict_participant(1)
+    await asyncio.sleep(1)
+    assert (cluster.state.head_round, upload.header.body.slot.round_number) == (0, 2)
+    with pytest.raises(UnavailableError, match="about to reopen"):
+        await cluster.send_upload(0, upload)

@@ -224,7 +224,8 @@ class UploadHandler:
     def _is_about_to_reopen(self, header: Header) -> bool:
         state, slot = self._ledger.state, header.slot
         head_digest = state.build_checkpoint(state.head_commit).compute_weights_digest()
-        return (slot.round_number, slot.base_digest) == (state.head_round + 1, head_digest)
+        # At a learning rate of 0, the rounds after the next one have that base too.
+        return slot.round_number > state.head_round and slot.base_digest == head_digest
 
     def _build_refusal(self, header: Header, admission: Admission) -> RequestError:
         error_type, reason = _REFUSALS[admission]
