@@ -7,6 +7,8 @@ from roundledger.owner.creation import create_run
 from roundledger.owner.parent import ParentRun
 from roundledger.owner.settings import RunSettings, ScheduleSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
+from tests.owner.test_hand_over import edit_run_file
+from tests.support.commands import run_failing
 from tests.support.runs import TEST_TEXT
 
 
@@ -26,3 +28,10 @@ def test_run_that_cannot_change_a_weight_is_refused(tmp_path):
     with pytest.raises(ConfigurationError, match="learning rate 0"):
         create_scheduled_run(tmp_path, ScheduleSettings(peak_rate=0))
     create_scheduled_run(tmp_path, ScheduleSettings(peak_rate=0.000001, warmup_rounds=5))
+
+
+def test_amendment_that_cannot_change_a_weight_is_refused(tmp_path):
+    create_scheduled_run(tmp_path, ScheduleSettings())
+    edit_run_file(tmp_path, peak_rate=0)
+    command = "amend", "schedule", tmp_path, "--output", tmp_path / "order"
+    assert "learning rate 0" in run_failing(*command)

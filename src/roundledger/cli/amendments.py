@@ -53,8 +53,11 @@ def amend_schedule(
     from roundledger.protocol.orders import AmendSchedule
     from roundledger.storage.settings_files import read_settings
 
-    table = read_settings(RunDirectory(directory).run_file_path, RunSettings).training.schedule
-    issue_order(directory, AmendSchedule(table.build_schedule()), output, as_json)
+    run_directory = RunDirectory(directory)
+    settings = read_settings(run_directory.run_file_path, RunSettings)
+    settings.check_schedule(run_directory.read_run().manifest.initial_step_count)
+    action = AmendSchedule(settings.training.schedule.build_schedule())
+    issue_order(directory, action, output, as_json)
 
 
 @app.command("timing")
