@@ -29,4 +29,7 @@ previous one plus 1 if that is higher. The transition is unchanged.
 delete the nodes' `key-generation.*` and the volunteers' `*.generations`. A rotation by release 0.2.0 has no generation until it is repeated.
 Nodes whose data is restored too cannot know of a rotation.
 
+**No fix exists** for volunteers that have seen a lost generation from the future. The other computer has no trace of it, so it issues the certificates that it would also have issued
+before that rotation. In that order of events they are the leaked ones, which a volunteer must refuse. Only a correct clock on every volunteer could reject the future generation, and none is required.
+
 **Tests.** `tests/owner/test_key_generations.py` and `test_certificate_revocation.py`.

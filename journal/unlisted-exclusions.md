@@ -15,6 +15,7 @@ allows, and restored the nodes: `init` created a run on the excluded data. The a
 
 **No fix exists** that accepts the first case and refuses the second, because the run directory, the checkpoint and the ledger are the same in both. Only the owner knows which one it is.
 A refusal costs one `rm`, and the other mistake publishes the data again, so `init` keeps refusing. Where the commands have always accepted an unsubmitted file, they now name it.
+The same argument holds for `hand-over`, so `test_hand_over_refuses_a_lost_exclusion_that_was_submitted_elsewhere` is expected to fail too.
 
 An independent test of this fix found that the record only selected saved hashes, and a short or unread `--bytes` range has none. Its chunks are now also fetched and searched for, like the ledger's. My first version still accepted a changed dataset, because the rule for shared text took the lost range for a copy outside the exclusions.
 
