@@ -15,5 +15,8 @@ An independent test of the operator's tools showed it behind nginx, and found th
 With `own_certificates`, a rotation now keeps the certified name unless the peer address has changed too (`test_rotation_certifies_a_renamed_machine_but_no_proxy`).
 
 Another test found a regression: in a restored directory, the owner corrects only `urls.toml`, and the draft took the new name for a proxy. It now assumes one only with `own_certificates`,
-without which no proxy of another name works. With that setting, the two cases have the same files, so the draft needs an edit.
-That stays **open**, and `test_draft_follows_a_rename_that_only_the_urls_record` is expected to fail. Asking the nodes for their peer addresses was not attempted.
+without which no proxy of another name works.
+
+With that setting, the two cases have the same files, so the draft asks each node whether the name in its URL is its certified one or a peer's (`/v1/host-match`).
+Publishing those names instead would reveal the private addresses that a proxy hides. It costs one request per node. If no node of the renamed machine answers, or they run an
+earlier release, the files decide as before. The test is `test_draft_follows_a_rename_that_only_the_urls_record`.

@@ -1,5 +1,10 @@
 """A successor's servers start as the old run's are."""
 
+import json
+import re
+import shutil
+import tomllib
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,7 +17,8 @@ from roundledger.owner.handover import build_successor_settings
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.successor_cluster import apply_deployment
 from tests.owner.test_hand_over import edit_run_file
-from tests.support.commands import create_small_run
+from tests.support.commands import create_small_run, run_json, start_command
+from tests.support.ports import find_free_ports
 
 MACHINES = ("a.invalid", "b.invalid", "c.invalid")
 
@@ -74,10 +80,17 @@ def test_rotation_certifies_a_renamed_machine_but_no_proxy(tmp_path, is_proxy):
     assert read_certified_host(owner.directory, "aggregator-0") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy leaves the same files")
-def test_draft_follows_a_rename_that_only_the_urls_record(tmp_path):
-    owner = create_small_run(tmp_path, machines=MACHINES, own_certificates=True)
-    path = owner.directory.urls_path
-    path.write_text(path.read_text().replace("a.invalid", "other.invalid"))
-    cluster = apply_deployment(build_successor_settings(owner), owner.directory, []).cluster
-    assert "other.invalid" in cluster.machines
+@pytest.mark.parametrize("is_proxy", [False, True])
+def test_draft_follows_a_rename_that_only_the_urls_record(tmp_path, is_proxy):
+    deployed, restored = tmp_path / "deployed", tmp_path / "restored"
+    create_small_run(deployed, replica_count=1, own_certificates=True, first_port=find_free_ports())
+    shutil.copytree(deployed, restored)
+    for path in (restored / "urls.toml", *(() if is_proxy else deployed.rglob("node.toml"))):
+        path.write_text(
+            re.sub(r"(?m)^((?:rep|agg|ref).*)127.0.0.1", r"\1localhost", path.read_text())
+        )
+    with start_command(tmp_path / "up.log", "up", deployed, "--json") as child:
+        assert "error" not in json.loads(child.stdout.readline())
+        run_json("hand-over", restored, tmp_path / "new", "--draft")
+    cluster = tomllib.loads((tmp_path / "new" / "run.toml").read_text())["cluster"]
+    assert cluster.get("machines", []) == ([] if is_proxy else ["localhost"])

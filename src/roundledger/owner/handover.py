@@ -40,7 +40,7 @@ from roundledger.owner.requests import exchange_invite_count, open_session
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.owner.signing import Owner
-from roundledger.owner.successor_cluster import apply_deployment
+from roundledger.owner.successor_cluster import apply_deployment, fetch_machine_hosts
 from roundledger.owner.successor_draft import (
     apply_signed_terms,
     check_later_amendments,
@@ -107,7 +107,9 @@ async def fetch_successor_draft(
     """Return the successor's settings, and the files that they name in its directory."""
     manifest, orders = owner.run.manifest, await fetch_orders(session, owner.run)
     settings = apply_signed_terms(build_successor_settings(owner), manifest, orders)
-    settings = apply_deployment(settings, owner.directory, [item.body.action for item in orders])
+    actions = [item.body.action for item in orders]
+    machine_hosts = await fetch_machine_hosts(session, owner.directory)
+    settings = apply_deployment(settings, owner.directory, actions, machine_hosts)
     return select_model_files(settings, manifest), await fetch_model_files(session, manifest)
 
 

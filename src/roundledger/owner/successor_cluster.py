@@ -1,6 +1,7 @@
 """A successor's servers start as the old run's are now, which its run.toml does not record."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from itertools import cycle, islice
 from pathlib import Path
@@ -8,13 +9,16 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
+from roundledger.client.session import Session
 from roundledger.network.tls import parse_address, select_valid_urls
 from roundledger.owner.credentials import read_certified_host
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import LOOPBACK_HOST, normalize_host, plan_placement
 from roundledger.owner.referees import apply_membership
+from roundledger.owner.requests import STATUS_TIMEOUT_MS
 from roundledger.owner.settings import ClusterSettings, RunSettings
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.api.health import MATCH_HOST, HostQuery
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
@@ -22,8 +26,29 @@ from roundledger.server.config import NodeConfig, NodeDirectory, NodeSettings
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
 
+async def fetch_machine_hosts(session: Session, directory: RunDirectory) -> set[str]:
+    """Return the hosts of urls.toml that a node confirms. A restored `nodes/` lacks a rename."""
+    urls, hosts = directory.read_urls(), set[str]()
+
+    async def ask_node(name: str) -> None:
+        query = HostQuery(urlsplit(urls.urls[name]).hostname or "")
+        with suppress(RoundledgerError):
+            reply = await session.transport.call(
+                name, MATCH_HOST, query, timeout_ms=STATUS_TIMEOUT_MS
+            )
+            if reply.is_machine:
+                hosts.add(query.host)
+
+    if urls.own_certificates:
+        await asyncio.gather(*map(ask_node, select_valid_urls(urls.urls)))
+    return hosts
+
+
 def apply_deployment(
-    settings: RunSettings, directory: RunDirectory, actions: Sequence[Action]
+    settings: RunSettings,
+    directory: RunDirectory,
+    actions: Sequence[Action],
+    machine_hosts: Collection[str] = (),
 ) -> RunSettings:
     urls = apply_membership(directory.read_urls().urls, actions)
     hosts = {name: urlsplit(url).hostname or "" for name, url in select_valid_urls(urls).items()}
@@ -37,6 +62,7 @@ def apply_deployment(
         own_certificates=directory.read_urls().own_certificates,
     )
     peers = {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
+    peers.update(machine_hosts)
     for name in hosts.keys() & directory.read_urls().urls:
         # A proxy, unless the node is certified for that name.
         if cluster.own_certificates and hosts[name] not in peers:

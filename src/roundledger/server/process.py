@@ -39,6 +39,7 @@ from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read
 from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.garbage_collection import collect_garbage_periodically
 from roundledger.server.health.certificate import ServerCertificate
+from roundledger.server.health.host_names import bind_host_match
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
 from roundledger.server.membership import Membership, omit_referees
@@ -231,6 +232,7 @@ async def _serve_node(
     context.constants.add_values(manifest=run, settings=config.settings, peer_key=identity.key)
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
+    bind_host_match(node, directory, config)
     http_server = _build_http_server(node, context, config, checks)
     caller_keys = omit_referees(identity.peer_keys)
     server_identity = dataclasses.replace(identity, peer_keys=caller_keys)

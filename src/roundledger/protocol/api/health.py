@@ -31,6 +31,14 @@ class Health(Reply, frozen=True):
     benchmark_us: Unsigned | None = None
 
 
+class HostQuery(Message, frozen=True):
+    host: str
+
+
+class HostMatch(Reply, frozen=True):
+    is_machine: bool
+
+
 GET_HEALTH = Endpoint(
     "get_health", Empty, Health, "Succeeds while the process runs.", Route(None, "GET", "/healthz")
 )
@@ -40,4 +48,11 @@ GET_READINESS = Endpoint(
     Health,
     "Succeeds once the node has caught up and answers clients.",
     Route(None, "GET", "/readyz"),
+)
+MATCH_HOST = Endpoint(
+    "match_host",
+    HostQuery,
+    HostMatch,
+    "Tells whether `host` is the node's certified name or a peer's, and thus not a proxy's.",
+    Route(None, "GET", "/v1/host-match"),
 )
