@@ -158,6 +158,8 @@ async def _update_directory(
 
 def _check_directory(root: Path, run: Run) -> None:
     """Raise if an export in `root` could change a file that is not its own."""
+    if root.exists() and not root.is_dir():
+        raise ConfigurationError(f"{root} is not a directory")
     if (root / MANIFEST_NAME).exists():
         if (held_run := open_export(root, owner_key=None).run) != run:
             raise ConfigurationError(f"{root} holds an export of run {held_run.run_id.hex()}")

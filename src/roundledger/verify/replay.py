@@ -29,7 +29,7 @@ from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.contributions import Header, Slot, build_contribution_tree
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.errors import ConfigurationError, ForkError, VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import (
     Advisory,
@@ -125,6 +125,8 @@ def replay_export(
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
     `checkpoint` is one from `fetch`, which must be that of its round in the export.
     """
+    if thread_count < 1:
+        raise ConfigurationError(f"{thread_count=} must be at least 1")
     root = Path(root)
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     directory = open_export(root, owner_key)
