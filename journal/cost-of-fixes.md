@@ -69,3 +69,20 @@ The host was contended in the runs marked *.
 
 Both medians are inside the range of the released code. `benchmarks.scale` ran in the same comparison and gave no figure: a limit of 420 s
 ended five runs during their final checks, and the last found the disk full, probably with their files.
+
+## Three pairs of fleet runs
+
+df44774 and 75426d3 alternated on an idle machine with 32 cores. Goodput was 0.987, 0.981 and 0.988 against 0.954, 0.948 and 0.935.
+The six histories were checked together after the last run, and had no violation.
+
+## 6,000 hosts
+
+On a contended host, `benchmarks.scale` ran once per commit, without a violation. `benchmarks.round_overhead --hosts 6000 --rounds 4` ran three times each, alternately.
+
+| Commit | Goodput | Due slots lost | Median round, s | Failed requests in the round benchmark |
+|---|---|---|---|---|
+| df44774 | 0.840 | 12,682 | 3.23, 3.92, 2.77 | 0, 0, 0 |
+| 1561ae4 | 0.683 | 27,385 | 3.13, 3.90, 4.06 | 106, 552, 1,369 |
+
+**The failed requests are an open regression.** The first error was "the replicas are electing a leader" in one run, and "replica-2 stopped answering" in two.
+No fault was injected. The replicas used 4.8 to 5.4 s of CPU time per round instead of 3.8 to 4.9 s. The cause was not traced, so no deterministic test shows it.

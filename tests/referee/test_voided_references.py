@@ -118,3 +118,18 @@ def test_disputed_references_permit_no_hand_over_from_a_suspected_fake():
         return [await find_disputed_round(auditor.session, number) for number in (1, 2)]
 
     assert cluster.loop.run(run_scenario()) == [None, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty referee sees the same")
+def test_built_in_referee_settles_a_complete_run_of_fakes_without_a_challenge(monkeypatch):
+    monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 1)
+    cluster = create_single_auditor_cluster()
+
+    async def run_scenario():
+        await finalize_fakes(cluster)
+        await start_referee(cluster)
+        await request_repair_of_fake(cluster, 1)
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert len(cluster.observer.state.advisories) == 3
