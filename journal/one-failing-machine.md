@@ -60,3 +60,5 @@ A suspension that a broken disk kept from committing has [its own entry](uncommi
 ## Tests
 
 `tests/consensus/test_failing_machines.py`, and the simulator's feature `failing_replica`.
+
+Seed 36013017 also stalled, on 75426d3, with a replica whose reads hung. It was not examined.
