@@ -344,6 +344,8 @@ def test_new_release_is_noticed_after_a_script_has_imported_the_plugin(tmp_path,
 
 @pytest.mark.parametrize("module_name", ["toy_dependency", "toy.compiled"])
 def test_replacement_of_an_unpinned_module_is_noticed(tmp_path, install_plugin, module_name):
+    # Another test on this worker may have imported a different module of that name.
+    sys.modules.pop(module_name, None)
     install_plugin("100")
     (package := tmp_path / "site" / "toy").mkdir()
     package.with_suffix(".py").rename(package / "__init__.py")
