@@ -1,6 +1,8 @@
-"""Records what release 0.2.0 makes of random ledgers. Run it in a checkout of commit df44774:
+"""Records what a release makes of random version 2 ledgers. Run it in a checkout of that release:
 
-PYTHONPATH=. python PATH_OF_THIS_FILE OUTPUT_FILE LEDGER_COUNT
+PYTHONPATH=. python PATH_OF_THIS_FILE OUTPUT_FILE LEDGER_COUNT [REVISION]
+
+With REVISION, each ledger activates it: at the start, or after half of its actions.
 """
 
 import lzma
@@ -215,12 +217,17 @@ class RandomScript(AuditScript):
             self.append(command)
 
 
-def record_ledger(seed):
+def record_ledger(seed, revision=0):
     script = RandomScript(seed)
-    script.run_actions(ACTION_COUNT)
+    unrevised_count = ACTION_COUNT // 2 if seed % 4 == 3 else 0
+    script.run_actions(unrevised_count)
+    if revision:
+        script.append(entries.ActivateRevision(revision))
+    script.run_actions(ACTION_COUNT - unrevised_count)
     return script.keyed_run.run.signed_manifest, script.steps
 
 
 if __name__ == "__main__":
-    ledgers = [record_ledger(seed) for seed in range(int(sys.argv[2]))]
+    ledger_count, *revision = map(int, sys.argv[2:])
+    ledgers = [record_ledger(seed, *revision) for seed in range(ledger_count)]
     Path(sys.argv[1]).write_bytes(lzma.compress(encode(ledgers)))

@@ -1,6 +1,8 @@
-"""Each entry of a ledger that release 0.2.0 wrote keeps its effect, also on certificates."""
+"""Each entry of a released version 2 ledger keeps its effect, also on certificates."""
 
 import lzma
+
+import pytest
 
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
@@ -10,8 +12,9 @@ from tests.compatibility.generate_version2_ledgers import encode_effects
 from tests.compatibility.test_released_transition import LEDGERS_PATH, Ledgers
 
 
-def test_random_ledgers_have_their_recorded_effects():
-    data = LEDGERS_PATH.with_name("0.2.0-ledgers.xz").read_bytes()
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_random_ledgers_have_their_recorded_effects(release):
+    data = LEDGERS_PATH.with_name(f"{release}-ledgers.xz").read_bytes()
     ledgers = decode(lzma.decompress(data), Ledgers)
     assert ledgers
     for manifest, steps in ledgers:

@@ -1,20 +1,13 @@
 """Real node processes with a real S3 server, and behind a real HTTP cache."""
 
 import asyncio
-import json
 import re
 import socket
-import subprocess
-import time
 from collections import Counter
-from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from contextlib import ExitStack, suppress
 from random import Random
 
-import boto3
 import pytest
-from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
 from msgspec.structs import replace
 
 from roundledger.client.compute import ComputeEngine
@@ -34,7 +27,7 @@ from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.serve.weights import MAX_REPLY_DELAY_MS
-from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
+from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import INDEX_OBJECT_NAME
 from roundledger.server.aggregator.store.s3_archive import S3Archive
@@ -48,11 +41,16 @@ from roundledger.verify.replay import replay_export
 from tests.loadtest.support import read_small_scenario
 from tests.simulation.loop import wait_until
 from tests.support.documentation import ROOT
+from tests.support.seaweedfs import (
+    PUBLIC_BUCKET,
+    create_s3_client,
+    retry_until_success,
+    run_program,
+    start_seaweedfs,
+)
 
 HOST_COUNT = 8
 ROUND_COUNT = 3
-BUCKET, ACCESS_KEY, SECRET_KEY = "updates", "test-access-key", "test-secret-key"
-PUBLIC_BUCKET = "dataset"
 # The last shard has one record, so its range is the whole file.
 SHARD_DATA = Random(0).randbytes(32 * SHARD_CHUNK_BYTES + 100)
 
@@ -77,37 +75,6 @@ def reserve_ports():
         yield lambda count: [reserve_port(stack) for _ in range(count)]
 
 
-@contextmanager
-def run_program(arguments, directory):
-    with (directory / "output.log").open("wb") as log:
-        process = subprocess.Popen(arguments, cwd=directory, stdout=log, stderr=log)
-        try:
-            yield process
-        finally:
-            process.kill()
-            process.wait()
-
-
-def retry_until_success(action, process, error_types):
-    deadline = time.monotonic() + 120
-    while time.monotonic() < deadline and process.poll() is None:
-        with suppress(*error_types):
-            return action()
-        time.sleep(0.2)
-    return action()
-
-
-def create_s3_client(settings):
-    return boto3.client(
-        "s3",
-        endpoint_url=settings.endpoint_url,
-        region_name=settings.region,
-        aws_access_key_id=ACCESS_KEY,
-        aws_secret_access_key=SECRET_KEY,
-        config=Config(defaults_mode="standard", retries={"total_max_attempts": 1}),
-    )
-
-
 def run_nginx(directory, site):
     modules = ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
     config = NGINX_CONFIG.format(
@@ -120,31 +87,8 @@ def run_nginx(directory, site):
 
 
 @pytest.fixture(scope="module")
-def archive_settings(tmp_path_factory, reserve_ports):
-    directory = tmp_path_factory.mktemp("seaweedfs")
-    credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
-    identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
-    anonymous = {"name": "anonymous", "actions": [f"Read:{PUBLIC_BUCKET}"]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity, anonymous]}))
-    write_file(directory / "secret", f"{SECRET_KEY}\r\n".encode("utf-8-sig"), is_secret=True)
-    services = ("s3", "master", "volume", "filer")
-    options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
-    ports = reserve_ports(len(options))
-    arguments = [
-        *("weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"),
-        *("-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-volume.max=32"),
-        *("-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"),
-        *(f"{option}={port}" for option, port in zip(options, ports, strict=True)),
-    ]
-    url = f"http://127.0.0.1:{ports[0]}"
-    settings = ArchiveSettings(url, BUCKET, ACCESS_KEY, str(directory / "secret"))
-    client = create_s3_client(settings)
-    with run_program(arguments, directory) as process:
-        errors = BotoCoreError, ClientError
-        retry_until_success(lambda: client.create_bucket(Bucket=BUCKET), process, errors)
-        # Writes fail until the volume server has registered.
-        write_probe = partial(client.put_object, Bucket=BUCKET, Key="probe", Body=b"probe")
-        retry_until_success(write_probe, process, errors)
+def archive_settings(tmp_path_factory):
+    with start_seaweedfs(tmp_path_factory.mktemp("seaweedfs")) as settings:
         yield settings
 
 
