@@ -80,7 +80,7 @@ export function verifySignatures(run, commands) {
       }
       lastSequenceNumber = sequenceNumber;
     },
-    revision: (number) => ensure(number === 1, `revision ${number} of the rules is unknown`),
+    revision: (number) => ensure([1, 2].includes(number), `revision ${number} of the rules is unknown`),
     beacon(value) {
       if (isEqual(hashBytes("beacon", value), beaconValue)) beaconValue = value;
     },

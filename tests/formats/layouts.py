@@ -10,12 +10,13 @@ from roundledger.owner.signing import _Counters, _InviteCount, _OrderFile
 from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim, IssuedInvites
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.certificates import Cosigned, LedgerNotice
+from roundledger.protocol.encoding import NamedRecord
 from roundledger.protocol.enrollment import Redemption
 from roundledger.protocol.entries import Command, Entry
 from roundledger.protocol.manifest import UnsupportedManifest
 from roundledger.protocol.order_authorization import OrderAuthorization
 from roundledger.protocol.orders import Action
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.signatures import NamedStatement, Signed
 from roundledger.server.config import _KeyFile
 from roundledger.training.tiles import TileWitness
 from roundledger.training.trace import OperationWitness
@@ -93,18 +94,32 @@ def format_type(field_type, rows):
     return SCALAR_NAMES[type(field_type)]
 
 
+def check_named_record(record_type):
+    name, fields = record_type.cls.__name__, record_type.fields
+    assert issubclass(record_type.cls, NamedRecord | NamedStatement), f"{name} is not a record"
+    names = [item.encode_name for item in fields]
+    assert names == sorted(names), f"the fields of {name} are not in alphabetical order"
+    assert not record_type.tag, f"the tag of {name} would break the order of its keys"
+    for item in fields:
+        is_omitted = item.required or item.default in (None, 0, (), "", b"")
+        assert is_omitted, f"the default of {name}.{item.name} is not None, False, 0 or empty"
+
+
 def add_row(record_type, rows):
     """Return the name of `record_type`."""
     cls = record_type.cls
     name = cls.__name__.removeprefix("_")
     if cls not in rows:
-        assert record_type.array_like, f"{name} is not a record"
+        if not record_type.array_like:
+            check_named_record(record_type)
         rows[cls] = None  # A record precedes those in its fields.
         elements = [f"`{json.dumps(record_type.tag)}`"] if record_type.tag else []
         elements += [
             f"`{item.name}: {format_type(item.type, rows)}`" for item in record_type.fields
         ]
         uses = [f"`{union}`" for classes, union in UNION_NAMES.items() if cls in classes]
+        if not record_type.array_like:
+            uses.append("named")
         if hasattr(cls, "DOMAIN"):
             uses.append(f"domain `{cls.DOMAIN}`")
         rows[cls] = f"| `{name}` | {', '.join(uses)} | {', '.join(elements)} |"

@@ -109,7 +109,7 @@ def test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one():
     with pytest.raises(RejectedCommandError, match="the referee needs the data"):
         needs_entry(state, order)
     apply_action(state, REMOVAL)
-    state.audits.draws_at_acceptance = True
+    state.manifest = build_test_run(PolicyV2()).run.manifest
     assert [case.header for case in list_cases(state)] == [other.header]
     check_pending_rechecks(state, REMOVAL)  # A later removal lists the same readers again.
 

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol import entries, orders
@@ -14,11 +13,10 @@ from roundledger.protocol.manifest import Policy, PolicyV2
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.schedule import Schedule
 from roundledger.server.replica.leader.rechecks import RecheckRequester
-from roundledger.server.replica.state.state_checks import StateChecker
 from tests.audits.test_revision import REVISION, reexecute_final_header
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.replica.services import ScriptedReplica, run_simulated
-from tests.simulation.loop import CURRENT_PROCESS, wait_until
+from tests.simulation.loop import wait_until
 
 
 @pytest.mark.parametrize(("policy_type", "expected_count"), [(Policy, 0), (PolicyV2, 1)])
@@ -35,31 +33,9 @@ def test_leader_logs_the_revision_once_and_only_in_version_2(policy_type, expect
             await asyncio.sleep(10)
 
     cluster.loop.run(run_scenario())
-    assert commands.count(REVISION) == expected_count
-
-
-def test_revision_waits_for_a_replica_of_another_release(monkeypatch):
-    cluster, build_capture = create_cluster(policy_type=PolicyV2), StateChecker._build_capture
-    old_names = {"replica-2"}
-
-    def build_old_capture(checker, *arguments):
-        capture = build_capture(checker, *arguments)
-        if CURRENT_PROCESS.get().name not in old_names:
-            return capture
-        return capture._replace(check=replace(capture.check, layout_digest=bytes(32), checksum=0))
-
-    monkeypatch.setattr(StateChecker, "_build_capture", build_old_capture)
-
-    async def run_scenario():
-        cluster.start_nodes()
-        cluster.start_participant(0)
-        state = await cluster.wait_for_state(lambda state: state.final_round >= 3)
-        assert not state.revision
-        cluster.kill_process(old_names.pop())
-        cluster.start_node("replica-2")
-        await cluster.wait_for_state(lambda state: state.revision)
-
-    cluster.loop.run(run_scenario())
+    first_command = next(filter(None, commands), None)
+    assert commands.count(entries.ActivateRevision(2)) == expected_count
+    assert isinstance(first_command, entries.ActivateRevision) == bool(expected_count)
 
 
 def test_aggregators_apply_an_amended_schedule_from_the_next_round():

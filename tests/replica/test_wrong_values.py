@@ -12,6 +12,7 @@ from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.leader.entry_checks import EntryChecker
@@ -23,6 +24,7 @@ from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import load_snapshot
 from tests.replica.cluster import ReplicaCluster, flip_bit, simulate
 from tests.simulation.loop import wait_until
+from tests.support.runs import build_test_run
 
 
 def flip_header(header):
@@ -265,7 +267,8 @@ async def test_leader_with_a_wrong_state_does_not_use_up_the_beacon(cluster):
     name, cluster.expected_errors = cluster.get_leader_name(), (CorruptMemoryError,)
     await cluster.wait_for_state_check()
     commands = cluster.record_commands(cluster.list_follower_names()[0])
-    cluster.nodes[name].state.audits.draws_at_acceptance = True
+    state = cluster.nodes[name].state
+    state.manifest, state.revision = build_test_run(PolicyV2()).run.manifest, 2
     await cluster.upload_headers([cluster.build_header(index) for index in range(2)])
     await wait_until(lambda: cluster.exit_errors)
     reveal_count = sum(isinstance(item, entries.RevealBeacon) for item in commands)

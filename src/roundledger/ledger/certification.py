@@ -52,7 +52,7 @@ def _count_unaudited_convicted(
 ) -> int:
     """Under revision 1, leave out the rounds that opened after a key's last pardon."""
     counts = {index: unaudited_counts.get(index, 0) for index in list_offenders(state)}
-    if not state.revision:
+    if not state.rules.limits_pardons:
         return sum(counts.values()) + sum(item.executor_index in counts for _, item in voided)
     for index in counts.keys() - state.convictions.keys():
         # Both count from round 1 on, so the lower one ends with the earlier round.

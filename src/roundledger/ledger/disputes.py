@@ -131,7 +131,7 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         raise RejectedCommandError("the owner has removed data that this slot read")
     if any(advisory.slot == header.slot for advisory in state.advisories):
         raise RejectedCommandError("an advisory already covers this slot")
-    if state.manifest.format_version > 1:
+    if state.rules.limits_assigned_challenges:
         check_assigned_limit(state, challenge)
     if _is_assigned(state, challenge):
         return

@@ -9,7 +9,7 @@ MAX_LATE_LOSSES = 1024
 
 
 def record_late_loss(state: LedgerState, command: RecordLateLoss) -> None:
-    if state.manifest.format_version == 1:
+    if not state.rules.records_late_losses:
         raise RejectedCommandError("a version 1 run has no late_loss entries")
     if command.round_number > state.final_round:
         state.get_sealed_round(command.seal_index).loss_micronats = command.loss_micronats

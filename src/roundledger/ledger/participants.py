@@ -89,9 +89,9 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
         if action.public_key in state.replica_keys:
             raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
-    if isinstance(action, AmendSchedule) and state.manifest.format_version == 1:
+    if isinstance(action, AmendSchedule) and not state.rules.allows_amendments:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
-    if isinstance(action, AmendTiming) and state.manifest.format_version == 1:
+    if isinstance(action, AmendTiming) and not state.rules.allows_amendments:
         raise RejectedCommandError("the timing of a version 1 run is fixed; start a successor run")
     if isinstance(action, ExcludeData):
         check_exclusion(state, action)
@@ -150,7 +150,7 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             audit_hooks.amend_policy(state, policy)
         case AmendSchedule(schedule):
             first_round = state.last_opened_round + 1
-            if not state.revision:
+            if not state.rules.amends_schedule_by_round:
                 # Late by one round for each empty round, which is no step.
                 next_step = state.manifest.initial_step_count + first_round
                 schedule = replace(schedule, first_step=max(schedule.first_step, next_step))

@@ -50,7 +50,7 @@ def roll_back(
 
 def _strike_contribution(state: LedgerState, round_: Round, host_index: ParticipantIndex) -> None:
     contribution = round_.contributions.pop(host_index)
-    if state.manifest.format_version > 1:
+    if state.rules.checks_struck_work:
         contribution.strike_index = state.log_index
         round_.struck[contribution.contribution_id] = contribution
     audit_hooks.record_removal(state, round_, contribution)

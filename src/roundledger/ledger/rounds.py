@@ -57,7 +57,7 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     if round_.base_digest != base.digest:
         for host_index in list(round_.contributions):
             audit_hooks.record_removal(state, round_, round_.contributions.pop(host_index))
-        if state.manifest.format_version > 1:
+        if state.rules.drops_appointments_with_base:
             round_.substitutions.clear()
     round_.base, round_.open_index = base, state.log_index
     round_.opened_ms, round_.deadline_ms = state.time_ms, state.last_deadline_ms

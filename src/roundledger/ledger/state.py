@@ -48,6 +48,7 @@ from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.orders import Order, RemoveData
 from roundledger.protocol.replies import Position
+from roundledger.protocol.rules import Rules
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, Exclusion, RemovedChunks
@@ -228,7 +229,7 @@ class LedgerState(Struct):
     log_index: LogIndex = LogIndex(0)
     time_ms: int = 0
     epoch: int = 0
-    # See `revisions`.
+    # Read it through `rules`.
     revision: int = 0
     is_paused: bool = False
     is_ending: bool = False
@@ -273,6 +274,10 @@ class LedgerState(Struct):
     disputes: list[Dispute] = field(default_factory=list)
     # See `suspicions`.
     suspicions: list[EquivocationProof] = field(default_factory=list)
+
+    @property
+    def rules(self) -> Rules:
+        return self.manifest.RULES_BY_REVISION[self.revision]
 
     @property
     def policy(self) -> Policy:

@@ -6,7 +6,6 @@ See journal/equivocation-on-a-varying-slot.md.
 
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.disputes import check_equivocation, has_varied
-from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import has_current_exclusions, may_read_removed_data
 from roundledger.protocol.api.reads import Phase
@@ -21,7 +20,10 @@ MAX_SUSPICIONS_PER_EXECUTOR = 64
 
 
 def uses_suspicions(state: LedgerState) -> bool:
-    return not (needs_revision(state) or state.manifest.recipe.program.name in BUILT_IN_PROGRAMS)
+    return (
+        state.rules.allows_suspicions
+        and state.manifest.recipe.program.name not in BUILT_IN_PROGRAMS
+    )
 
 
 def _is_suspected_or_varying(state: LedgerState, proof: EquivocationProof) -> bool:
@@ -96,7 +98,7 @@ def exceeds_suspicion_limit(
 
 def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
     check_equivocation(state, proof)
-    if needs_revision(state):
+    if not state.rules.allows_suspicions:
         raise RejectedCommandError("a suspicion needs revision 1")
     if _is_suspected_or_varying(state, proof):
         raise RejectedCommandError("the referee is trying the slot, or has found that it varies")

@@ -21,7 +21,7 @@ def build_exclusion(state: LedgerState, action: ExcludeData) -> Exclusion:
 
 
 def check_exclusion(state: LedgerState, action: ExcludeData) -> None:
-    if state.manifest.format_version == 1:
+    if not state.rules.allows_takedowns:
         raise RejectedCommandError("the data of a version 1 run is fixed; start a successor run")
     recipe, exclusions = state.manifest.recipe, (*state.exclusions, build_exclusion(state, action))
     chunk_count = -(-recipe.dataset.byte_count // recipe.dataset.chunk_bytes)

@@ -10,6 +10,6 @@ from roundledger.protocol.beacon import BeaconChain
 
 
 def create_audit_planner(state: LedgerState, beacons: Sequence[BeaconChain]) -> AuditPlanner:
-    if state.audits.draws_at_acceptance:
+    if state.rules.draws_at_acceptance:
         return AcceptanceDrawPlanner(state, beacons)
     return SealDrawPlanner(state, beacons)

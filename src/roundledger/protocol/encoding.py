@@ -25,6 +25,16 @@ class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
     """A value that is hashed, signed or stored: an array of its fields in declaration order."""
 
 
+class NamedRecord(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A value that is hashed, signed or stored: a map of the fields that differ from their default.
+
+    A field that is added with a default therefore changes no earlier encoding. Subclasses set
+    `kw_only=True` and declare their fields in alphabetical order, which is that of a canonical
+    map. A default is None, False, 0 or empty. A union holds arrays only, so a member of `Command`
+    or `Action` is a tagged `Record` whose one element is a `NamedRecord`.
+    """
+
+
 class Message(msgspec.Struct, frozen=True):
     """A request or reply: a map, so that a later release can add fields."""
 

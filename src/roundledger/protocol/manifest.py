@@ -6,7 +6,7 @@ it adds, the released record has a property with the meaning of version 1.
 
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import TYPE_CHECKING, Annotated, TypeAlias, cast
+from typing import TYPE_CHECKING, Annotated, ClassVar, TypeAlias, cast
 
 import msgspec
 
@@ -19,6 +19,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.rules import REVISION_1, REVISION_2, VERSION_1, VERSION_2, Rules
 from roundledger.protocol.signatures import (
     PublicKey,
     Signed,
@@ -123,6 +124,7 @@ class ParentLink(Record, frozen=True):
 
 class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
     DOMAIN = "manifest"
+    RULES_BY_REVISION: ClassVar[tuple[Rules, ...]] = (VERSION_1,)
 
     name: Label
     owner_key: PublicKey
@@ -150,6 +152,11 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
     def format_version(self) -> int:
         """The version of the manifest and of the transition rules."""
         return cast(int, self.__struct_config__.tag)
+
+    @property
+    def rules(self) -> Rules:
+        """The rules before any revision. Those of a running ledger are `LedgerState.rules`."""
+        return self.RULES_BY_REVISION[0]
 
     @property
     def program_digest(self) -> Digest | None:
@@ -185,6 +192,8 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
 
 
 class ManifestV2(Manifest, frozen=True, tag=2):
+    RULES_BY_REVISION = (VERSION_2, REVISION_1, REVISION_2)
+
     recipe: RecipeV2
     policy: PolicyV2
     # `self_test.compute_program_digest` on the owner's machine. Nobody signs with another one.

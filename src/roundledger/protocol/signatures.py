@@ -37,6 +37,10 @@ class Statement(Record, frozen=True):
     NAMES_EXCLUSIONS: ClassVar[bool] = False
 
 
+class NamedStatement(Statement, frozen=True, array_like=False, omit_defaults=True):
+    """A `Statement` that is encoded and declared like a `NamedRecord`."""
+
+
 StatementT = TypeVar("StatementT", bound=Statement)
 
 

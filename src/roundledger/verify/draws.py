@@ -33,7 +33,7 @@ class SpanDraws:
     def __init__(self, directory: ExportDirectory, state: LedgerState, last_index: int) -> None:
         self._state = state
         values = self._iterate_reveals(directory, state.log_index + 1, last_index)
-        beacon = RevealedBeacon(state, values if state.audits.draws_at_acceptance else ())
+        beacon = RevealedBeacon(state, values if state.rules.draws_at_acceptance else ())
         self.checker = DrawChecker(state, beacon.get_value)
 
     def check_entries(self, entries: Iterable[bytes]) -> Iterator[bytes]:

@@ -44,7 +44,7 @@ def write_convictions(directory: ExportDirectory, convictions: ConvictionList) -
 
 def verify_convictions(directory: ExportDirectory, state: LedgerState) -> None:
     """Earlier releases wrote no list, and an interrupted export has one of another `log_index`."""
-    if (path := directory.root / CONVICTIONS_NAME).exists() or state.revision:
+    if (path := directory.root / CONVICTIONS_NAME).exists() or state.rules.lists_convictions:
         stored = read_record_file(require_regular_file(path), "convictions", ConvictionList)
         if stored.log_index == state.log_index and stored != build_conviction_list(state):
             raise VerificationError(f"{path} contradicts the ledger; repeat `roundledger export`")

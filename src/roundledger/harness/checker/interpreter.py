@@ -76,10 +76,13 @@ class LedgerInterpreter:
                     timeline.invite_keys.setdefault(invite.participant_index, invite.invite_key)
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
-            case entries.ActivateRevision():
-                if not timeline.draws_at_acceptance or timeline.revision_index < log_index:
+            case entries.ActivateRevision(revision):
+                own_index = timeline.revision_2_index if revision == 2 else timeline.revision_index
+                if not timeline.draws_at_acceptance or own_index < log_index:
                     self._report_stale_entry(Check.DURABLE_LEDGER, "no revision applies")
                 timeline.revision_index = min(timeline.revision_index, log_index)
+                if revision == 2:
+                    timeline.revision_2_index = min(timeline.revision_2_index, log_index)
             case entries.OpenRound(round_number):
                 self._open_round(round_number)
             case entries.Accept(headers):

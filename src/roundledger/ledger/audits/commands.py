@@ -35,7 +35,7 @@ def _reveal_beacon(state: LedgerState, value: Digest) -> None:
         raise RejectedCommandError(f"value is not at beacon position {audits.beacon_position + 1}")
     audits.beacon_value = value
     audits.beacon_position += 1
-    if audits.draws_at_acceptance:
+    if state.rules.draws_at_acceptance:
         audits.revealed_round += 1
         invalidate_draws(state)
     else:
@@ -58,7 +58,7 @@ def _record_screens(
 
 
 def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
-    draws_at_acceptance = state.audits.draws_at_acceptance
+    draws_at_acceptance = state.rules.draws_at_acceptance
     match command:
         case entries.RevealBeacon(value):
             _reveal_beacon(state, value)

@@ -61,7 +61,7 @@ def _build_tasks(
         reason, round_number = task.reason, task.header.body.slot.round_number
         if reason is AuditReason.DUPLICATE:
             reason = AuditReason.SAMPLE  # The sort is stable, so a later draw cannot displace it.
-        elif reason is AuditReason.REPEAT and state.audits.draws_at_acceptance:
+        elif reason is AuditReason.REPEAT and state.rules.draws_at_acceptance:
             if round_number + DEFERRED_ROUND_COUNT > state.last_opened_round:
                 return AUDIT_PRIORITIES[AuditReason.DUPLICATE], state.last_opened_round + 1
             return AUDIT_PRIORITIES[AuditReason.SAMPLE], rank_repeat(state, round_number)
@@ -72,7 +72,7 @@ def _build_tasks(
 
 def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[ContributionId]]:
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
-    if state.audits.draws_at_acceptance:
+    if state.rules.draws_at_acceptance:
         return state.audits.queues
     queues = defaultdict(list)
     for audit in state.audits.pending.values():
@@ -107,7 +107,7 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
     match command:
         case DrawAudits():
             return [index for draw in command.draws for index in draw.auditor_indexes]
-        case RecordPasses(passes) if state.audits.draws_at_acceptance:
+        case RecordPasses(passes) if state.rules.draws_at_acceptance:
             # A duplicate's pass lowers the priority of the drawn auditor's task.
             answered = (state.audits.pending.get(item.body.contribution_id) for item in passes)
             first_audits = (item for item in answered if item and item.reason.is_first_audit)
@@ -115,7 +115,7 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
         case AssignAudits():
             deadline_ms = state.time_ms + state.policy.audit_timeout_ms
             return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
-        case Tick() if not state.audits.draws_at_acceptance:
+        case Tick() if not state.rules.draws_at_acceptance:
             overdue = (audit for audit in audits if state.time_ms >= audit.deadline_ms)
             return [index for audit in overdue for index in audit.assignees[:-1]]
         case _:
@@ -125,7 +125,7 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
 def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
     """Return the referee's tasks in order of priority. Those of final rounds are best-effort."""
     audits = state.audits
-    if not audits.draws_at_acceptance:
+    if not state.rules.draws_at_acceptance:
         return _build_tasks(state, assignment.list_referee_audits(state))
     unassigned = map(audits.pending.__getitem__, audits.unassigned_ids)
     tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))

@@ -30,7 +30,7 @@ def create_participant_audits(state: LedgerState, invite: Invite) -> Participant
 def record_role_change(state: LedgerState, participant_index: ParticipantIndex) -> None:
     if participant_index not in state.active_auditors:
         state.audits.capacities.pop(participant_index, None)
-        if state.audits.draws_at_acceptance and state.participants[participant_index].is_auditor:
+        if state.rules.draws_at_acceptance and state.participants[participant_index].is_auditor:
             draws.remove_auditor(state, participant_index)
 
 
@@ -47,7 +47,7 @@ def replace_beacon(state: LedgerState, commitment: Digest) -> None:
 
 def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundAudits:
     """Call once, when `round_number` first opens."""
-    if not state.audits.draws_at_acceptance:
+    if not state.rules.draws_at_acceptance:
         return RoundAudits(state.audits.policy)
     if older := state.rounds.get(RoundNumber(round_number - 2)):
         older.audits.deck = None
@@ -58,7 +58,7 @@ def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundA
 
 def record_acceptance(state: LedgerState, round_: Round, contribution: Contribution) -> None:
     """Call after `contribution` has filled its slot."""
-    if state.audits.draws_at_acceptance:
+    if state.rules.draws_at_acceptance:
         draws.start_audit(state, round_, contribution)
     if state.audits.pardons:
         record_unpardoned_header(state, contribution.header)
@@ -72,7 +72,8 @@ def record_removal(state: LedgerState, round_: Round, contribution: Contribution
         round_.abandoned[contribution.contribution_id] = contribution
     else:
         discard_audit(state, contribution.contribution_id)
-        if state.revision and contribution.is_substituted:  # See `list_replayable_records`.
+        # See `list_replayable_records`.
+        if state.rules.limits_pardons and contribution.is_substituted:
             round_.abandoned[contribution.contribution_id] = contribution
     host_index = contribution.header.slot.host_index
     round_.audits.undrawn_hosts.pop(host_index, None)
@@ -81,7 +82,7 @@ def record_removal(state: LedgerState, round_: Round, contribution: Contribution
 
 
 def record_seal(state: LedgerState, round_: Round) -> None:
-    if state.audits.draws_at_acceptance:
+    if state.rules.draws_at_acceptance:
         draws.refresh_sample(round_)
     else:
         round_.audits.policy = state.audits.policy
@@ -140,7 +141,7 @@ def list_liable_auditors(
 ) -> tuple[ParticipantIndex, ...]:
     """Return the auditors to convict if `contribution` proves false."""
     facts = contribution.audits
-    voided_indexes = facts.voided_indexes if state.revision else ()
+    voided_indexes = facts.voided_indexes if state.rules.keeps_liable_passes else ()
     return facts.auditor_indexes + facts.uncounted_indexes + voided_indexes
 
 
@@ -152,8 +153,8 @@ def build_final_contribution(state: LedgerState, contribution: Contribution) -> 
         contribution.accept_index,
         facts.auditor_indexes,
         facts.is_reexecuted,
-        facts.uncounted_indexes + facts.voided_indexes if state.revision else (),
-        facts.is_passed_by_referee and state.revision > 0,
+        facts.uncounted_indexes + facts.voided_indexes if state.rules.keeps_liable_passes else (),
+        facts.is_passed_by_referee and state.rules.keeps_referee_passes,
     )
 
 
@@ -183,7 +184,7 @@ def count_backlog_rounds(state: LedgerState) -> int:
         if (contribution := state.find_contribution(dispute.header))
         and contribution.audits.reason in BACKLOG_REASONS
         and not contribution.is_reexecuted
-        and not (state.audits.draws_at_acceptance and contribution.audits.has_voided_pass)
+        and not (state.rules.draws_at_acceptance and contribution.audits.has_voided_pass)
     }
     return len(undrawn | pending | disputed)
 
@@ -203,7 +204,7 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
         return Blocker("coverage", f"executors of round {number} await a coverage audit")
     if any(audit.round_number == number for audit in state.audits.undrawn_repeats.values()):
         return Blocker("repeats", f"the repeats of round {number} are not drawn")
-    if not state.audits.draws_at_acceptance:
+    if not state.rules.draws_at_acceptance:
         return None  # The leader applies `find_standing_blocker` itself.
     if blocker := find_standing_blocker(state, round_):
         return blocker
@@ -218,7 +219,7 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)
     for contribution in round_.contributions.values():
-        for index in () if state.revision else contribution.audits.voided_indexes:
+        for index in () if state.rules.keeps_liable_passes else contribution.audits.voided_indexes:
             state.audits.voided_final_passes.append((contribution.header.slot, index))
         if not contribution.is_reexecuted:
             index = contribution.header.executor_index

@@ -62,7 +62,7 @@ PHASE_RULES = {
 
 def is_fully_audited(state: LedgerState, round_: Round) -> bool:
     """Return whether acceptance itself selects each contribution of `round_`."""
-    return state.audits.draws_at_acceptance and round_.audits.policy.sample_ppm == MILLION
+    return state.rules.draws_at_acceptance and round_.audits.policy.sample_ppm == MILLION
 
 
 def _derive_phase(state: LedgerState, round_: Round, contribution: Contribution) -> AuditPhase:
@@ -87,7 +87,7 @@ def _derive_phase(state: LedgerState, round_: Round, contribution: Contribution)
         return AuditPhase.OPTIONAL if is_optional else AuditPhase.PENDING
     if facts.needs_repeat and len(facts.auditor_indexes) < 2:
         return AuditPhase.REPEATING
-    is_repeatable = state.audits.draws_at_acceptance or not is_optional
+    is_repeatable = state.rules.draws_at_acceptance or not is_optional
     if facts.needs_repeat is None and is_repeatable and round_.audits.policy.repeat_ppm:
         return AuditPhase.PASSED
     return AuditPhase.STANDING
@@ -137,7 +137,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
         reason = facts.reason
     elif phase in (AuditPhase.REPEATING, AuditPhase.CONFIRMING):
         reason = AuditReason.REPEAT
-    is_exempt = facts.has_voided_pass and audits.draws_at_acceptance
+    is_exempt = facts.has_voided_pass and state.rules.draws_at_acceptance
     _set_membership(round_.audits.required_ids, key, reason is not AuditReason.BEST_EFFORT)
     _set_membership(round_.audits.backlog_ids, key, reason in BACKLOG_REASONS and not is_exempt)
     audits.undrawn_repeats.pop(key, None)
@@ -156,7 +156,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
     audit.reason = reason
     if not (rule.needs_auditor or audit.assignments):
         discard_audit(state, key)
-    elif audits.draws_at_acceptance:
+    elif state.rules.draws_at_acceptance:
         is_unassigned = audit.replacement_count > 0 or not audit.has_current_assignment
         _set_membership(audits.unassigned_ids, key, rule.needs_auditor and is_unassigned)
 

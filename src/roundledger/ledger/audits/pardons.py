@@ -21,7 +21,7 @@ def _has_unsettled_work(state: LedgerState, index: ParticipantIndex) -> bool:
 
 
 def check_pardon(state: LedgerState, participant_indexes: Sequence[ParticipantIndex]) -> None:
-    if not state.audits.draws_at_acceptance:
+    if not state.rules.allows_pardons:
         raise RejectedCommandError("a version 1 run has no pardons; send a new invite instead")
     for index in participant_indexes:
         if index not in state.convictions:
@@ -56,7 +56,7 @@ def list_replayable_records(state: LedgerState, round_: Round) -> list[Contribut
     Only a substitute has any, because a convicted host never returns to its own slot.
     """
     pardons = state.audits.pardons
-    if not (state.revision and pardons):
+    if not (state.rules.limits_pardons and pardons):
         return []
     return [
         item
@@ -81,13 +81,8 @@ def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slo
         conviction = state.convictions.get(index) or state.audits.pardons[index][-1].conviction
         disproved = DisprovedPass(slot, conviction.log_index)
         state.audits.disproved_passes.setdefault(index, []).append(disproved)
-        if counts_disproved_passes(state) and conviction.offence is not Offence.FALSE_PASS:
+        if state.rules.counts_disproved_passes and conviction.offence is not Offence.FALSE_PASS:
             state.certificate_link = state.link
-
-
-def counts_disproved_passes(state: LedgerState) -> bool:
-    """Version 1 needs no revision for this, because there it changes only certificates."""
-    return state.revision > 0 or state.manifest.format_version == 1
 
 
 def _has_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
@@ -120,7 +115,7 @@ def includes_false_pass(state: LedgerState, conviction: Conviction) -> bool:
     """A conviction for another offence includes the passes that were disproved since."""
     disproved = state.audits.disproved_passes.get(conviction.participant_index, ())
     return conviction.offence is Offence.FALSE_PASS or (
-        counts_disproved_passes(state)
+        state.rules.counts_disproved_passes
         and any(item.conviction_index == conviction.log_index for item in disproved)
     )
 
@@ -146,10 +141,10 @@ def precedes_pardon(state: LedgerState, header: Header, log_index: int) -> bool:
 def is_pardoned(state: LedgerState, index: ParticipantIndex, header: Header) -> bool:
     """Return whether evidence about `header` is old, and must not convict `index` again."""
     if index != header.executor_index:
-        if state.revision and _has_disproved_pass(state, index, header.slot):
+        if state.rules.limits_pardons and _has_disproved_pass(state, index, header.slot):
             return True
         return _was_convicted_for(state, index, header.slot) and not state.list_disputes(header)
-    if state.revision and header in state.audits.unpardoned_headers.get(index, ()):
+    if state.rules.limits_pardons and header in state.audits.unpardoned_headers.get(index, ()):
         return False
     return is_slot_pardoned(state, index, header.slot) and state.find_contribution(header) is None
 

@@ -28,7 +28,7 @@ def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | No
 def _find_late_target(state: LedgerState, audit_pass: AuditPass) -> Contribution | None:
     """Return the unjudged contribution whose withdrawn assignment `audit_pass` answers."""
     key, index = audit_pass.contribution_id, audit_pass.auditor_index
-    for round_ in state.rounds.values() if state.revision else ():
+    for round_ in state.rounds.values() if state.rules.keeps_liable_passes else ():
         withdrawn = round_.audits.withdrawn.get(key)
         if withdrawn is None or index not in withdrawn.auditor_indexes:
             continue
@@ -75,9 +75,9 @@ def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: Partic
 
 def _record_assigned_pass(state: LedgerState, audit: Audit, index: ParticipantIndex) -> None:
     contribution = state.get_audited_contribution(audit)
-    if not state.audits.draws_at_acceptance:
+    if not state.rules.draws_at_acceptance:
         discard_audit(state, audit.contribution_id)
-    if not state.audits.draws_at_acceptance or _complete_assignment(state, audit, index):
+    if not state.rules.draws_at_acceptance or _complete_assignment(state, audit, index):
         contribution.audits.auditor_indexes += (index,)
         extend_coverage(state, contribution)
     else:

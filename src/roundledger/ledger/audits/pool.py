@@ -138,7 +138,8 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
         pool.fleet_size,
         terms,
     )
-    if state.revision:  # `undrawn` does not tell these from a sealed round's other hosts.
+    # `undrawn` does not tell these from a sealed round's other hosts.
+    if state.rules.hashes_undrawn_hosts:
         values += ([round_.audits.undrawn_hosts for round_ in state.rounds.values()],)
     if audits.derivation:
         values += (audits.derivation,)

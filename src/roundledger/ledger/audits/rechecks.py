@@ -24,7 +24,7 @@ def can_request_recheck(state: LedgerState, header: Header) -> bool:
     """Return whether a request would add an unsettled slot. This is no rule of the transition."""
     audits, slot = state.audits, header.slot
     return (
-        audits.draws_at_acceptance
+        state.rules.rechecks_final_work
         and slot.round_number <= state.final_round
         and has_suspect_capacity(state)
         and slot.host_index not in audits.rechecked_hosts.get(slot.round_number, ())
@@ -48,7 +48,7 @@ def complete_recheck(
 ) -> None:
     """Call when the referee has re-executed `header`, which `is_final` if a dispute says so."""
     audits, slot = state.audits, header.slot
-    if has_recheck(state, header) or (is_final and state.revision):
+    if has_recheck(state, header) or (is_final and state.rules.keeps_referee_passes):
         audits.rechecks = [item for item in audits.rechecks if item.header.body != header]
         if is_correct:
             audits.rechecked_hosts.setdefault(slot.round_number, []).append(slot.host_index)

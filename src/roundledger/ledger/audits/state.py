@@ -208,7 +208,6 @@ class DisprovedPass(Struct, frozen=True):
 
 
 class AuditState(Struct):
-    draws_at_acceptance: bool
     policy: AuditPolicy
     beacon_commitment: Digest
     beacon_value: Digest
@@ -248,4 +247,4 @@ class AuditState(Struct):
 
 def create_audit_state(manifest: Manifest) -> AuditState:
     policy, commitment = manifest.policy, manifest.beacon_commitment
-    return AuditState(policy.draws_at_acceptance, policy.audit, commitment, commitment)
+    return AuditState(policy.audit, commitment, commitment)

@@ -201,7 +201,7 @@ class FleetSimulation:
             return
         audits = self.state.audits
         # The planner has just evaluated the other conditions, and reveals once they all hold.
-        if audits.draws_at_acceptance and audits.revealed_round < oldest.round_number:
+        if self.state.rules.draws_at_acceptance and audits.revealed_round < oldest.round_number:
             return
         blocker = conditions.find_finality_blocker(self.state, oldest, self.time_ms)
         if not (blocker or self.planner.find_finality_blocker(oldest)):

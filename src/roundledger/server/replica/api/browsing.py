@@ -166,7 +166,7 @@ class BrowsingService:
 
     def _find_recheck_round(self) -> int | None:
         if not self._voided_passes.is_current() or self._voided_passes.may_void_more():
-            return 1 if self._state.audits.draws_at_acceptance else None
+            return 1 if self._state.rules.rechecks_final_work else None
         slots = self._voided_passes.list_due_rechecks() + list_requested_rechecks(self._state)
         return min((number for number, _ in slots), default=None)
 

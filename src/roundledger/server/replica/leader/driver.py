@@ -12,6 +12,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.status import ReplicaState
 from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import nodes
@@ -20,6 +21,7 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import (
+    ActivateRevision,
     ApplyOrder,
     Command,
     Entry,
@@ -29,13 +31,13 @@ from roundledger.protocol.entries import (
 )
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rules import LATEST_REVISION
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.leader.reveal_gate import RevealGate
-from roundledger.server.replica.leader.revisions import request_revision
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceCollector
 from roundledger.server.replica.request_checks import check_request
@@ -71,7 +73,6 @@ class Leader:
         self._cluster = cluster
         self._log = cluster.log
         self._applier = applier
-        self._checker = checker
         self._settings = settings
         self._beacons = beacons
         self.failed_check_count = 0
@@ -90,16 +91,12 @@ class Leader:
         self._presences = PresenceCollector()
         self._has_input = asyncio.Event()
         self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
-        self._renewer = BeaconRenewer(cluster, applier, checker, beacons, self._has_input.set)
+        self._renewer = BeaconRenewer(cluster, applier, beacons)
         applier.entry_listeners.append(self._observe_entry)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(
-                request_revision(self._cluster, self._applier, self._checker, self.propose)
-            )
             tasks.create_task(self._reveals.run())
-            tasks.create_task(self._renewer.run())
             await self._lead_terms()
 
     async def _lead_terms(self) -> None:
@@ -222,7 +219,11 @@ class Leader:
 
     async def _wait_for_planner(self) -> Planner:
         timeout_ms = BRIEF_WAIT_MS if self._log.is_leader else 0
-        if not await self._applier.changes.wait_until(self._log.is_ready_leader, timeout_ms):
+
+        def is_ready() -> bool:
+            return self._log.is_ready_leader() and not needs_revision(self._applier.state)
+
+        if not await self._applier.changes.wait_until(is_ready, timeout_ms):
             raise UnavailableError(f"{self._cluster.node_name} is not a leader with a quorum")
         return self._get_planner()
 
@@ -246,7 +247,10 @@ class Leader:
     async def _run_plan(self, planner: Planner) -> None:
         self._has_input.clear()
         now_ms = get_monotonic_ms()
-        planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
+        if needs_revision(self._applier.state):
+            planned: Sequence[Command] = [ActivateRevision(LATEST_REVISION)]
+        else:
+            planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
         planner.finality_blocker = self._renewer.blocker or planner.finality_blocker
         if commands := self._reveals.filter_commands(planned, planner.clock.time_ms):
             try:

@@ -258,7 +258,7 @@ class Planner:
             # The audit planner checks every contribution, and only then reveals the secret.
             and (
                 state.audits.revealed_round > state.final_round
-                or not state.audits.draws_at_acceptance
+                or not state.rules.draws_at_acceptance
             )
             and conditions.find_finality_blocker(state, oldest, time_ms) is None
         ):

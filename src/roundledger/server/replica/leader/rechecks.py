@@ -48,7 +48,11 @@ class RecheckRequester:
         while True:
             await asyncio.sleep(INTERVAL_MS / 1000)
             has_capacity = len(audits.rechecks) < MAX_PENDING_RECHECKS
-            if audits.draws_at_acceptance and has_capacity and self._cluster.log.is_leader:
+            if (
+                self._state.rules.rechecks_final_work
+                and has_capacity
+                and self._cluster.log.is_leader
+            ):
                 with suppress(RequestError):
                     await self._request_batch()
 

@@ -83,7 +83,7 @@ class RevealGate:
         self._wake_leader()
 
     def _find_due_reveal(self, state: LedgerState, time_ms: int) -> RevealBeacon | None:
-        planning = version2 if state.audits.draws_at_acceptance else version1
+        planning = version2 if state.rules.draws_at_acceptance else version1
         if planning.needs_beacon(state, time_ms):
             with suppress(ConfigurationError):  # The planner reports a missing chain.
                 position = state.audits.beacon_position + 1

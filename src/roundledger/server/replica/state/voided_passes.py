@@ -93,7 +93,7 @@ class VoidedPasses:
 
         The ledger holds only one batch of them. Wrong slots and those without their data need none.
         """
-        if not self._state.audits.draws_at_acceptance:
+        if not self._state.rules.rechecks_final_work:
             return []
         slots = [item.slot for item in self._state.advisories]
         slots += (item.slot for item in self._state.variations)
@@ -110,7 +110,7 @@ class VoidedPasses:
     def may_void_more(self) -> bool:
         """Return whether a pending verdict can disprove a pass, which voids its signer's others."""
         state = self._state
-        if not state.audits.draws_at_acceptance or self.has_disputed_references():
+        if not state.rules.rechecks_final_work or self.has_disputed_references():
             return False
         struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
         if any(item.auditor_indexes for item in state.disputes) or any(

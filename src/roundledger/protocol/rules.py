@@ -1,0 +1,85 @@
+"""What differs between the ledgers of each manifest version and revision.
+
+Code asks `state.rules`, or `manifest.rules` where only the manifest is known, and compares no
+version numbers. Stored ledgers must replay, so a released `Rules` value never changes: a new
+rule is a new field, which only the unreleased revision sets. docs/formats.md states each rule.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Final
+
+LATEST_REVISION: Final = 2
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Rules:
+    # From manifest version 2 on.
+    is_revisable: bool = False
+    # Each acceptance draws an auditor from its round's secret, which is revealed before finality.
+    draws_at_acceptance: bool = False
+    # A round keeps its struck contributions until the referee has re-executed them.
+    checks_struck_work: bool = False
+    # The referee re-executes final contributions whose passes no longer stand.
+    rechecks_final_work: bool = False
+    limits_assigned_challenges: bool = False
+    drops_appointments_with_base: bool = False
+    records_late_losses: bool = False
+    allows_pardons: bool = False
+    # Of the schedule and the timing.
+    allows_amendments: bool = False
+    allows_takedowns: bool = False
+
+    # From revision 1 on.
+    # A disproved pass of a convicted key voids its other passes.
+    counts_disproved_passes: bool = False
+    # The signer of a voided, uncounted or late pass is liable for it, also after finality.
+    keeps_liable_passes: bool = False
+    # The referee's pass stands after finality, whoever is convicted.
+    keeps_referee_passes: bool = False
+    # A pardon covers only the headers and rounds from before it.
+    limits_pardons: bool = False
+    # A draw's `input_digest` covers which contributions await their sample draw.
+    hashes_undrawn_hosts: bool = False
+    allows_suspicions: bool = False
+    # An amended schedule applies from a round on, and not from a step.
+    amends_schedule_by_round: bool = False
+    # Exports have `convictions.bin`.
+    lists_convictions: bool = False
+
+    # From revision 2 on.
+    # The ledger logs the verdicts of the run's ancestors, and the owner can retire the run.
+    logs_ancestors: bool = False
+    # An invite has an id, and its enrollment gets the next participant index.
+    assigns_participant_indexes: bool = False
+
+
+# A disproved pass changes only certificates in version 1, so that rule needs no revision there.
+VERSION_1 = Rules(counts_disproved_passes=True)
+VERSION_2 = Rules(
+    is_revisable=True,
+    draws_at_acceptance=True,
+    checks_struck_work=True,
+    rechecks_final_work=True,
+    limits_assigned_challenges=True,
+    drops_appointments_with_base=True,
+    records_late_losses=True,
+    allows_pardons=True,
+    allows_amendments=True,
+    allows_takedowns=True,
+)
+REVISION_1 = replace(
+    VERSION_2,
+    counts_disproved_passes=True,
+    keeps_liable_passes=True,
+    keeps_referee_passes=True,
+    limits_pardons=True,
+    hashes_undrawn_hosts=True,
+    allows_suspicions=True,
+    amends_schedule_by_round=True,
+    lists_convictions=True,
+)
+REVISION_2 = replace(
+    REVISION_1,
+    logs_ancestors=True,
+    assigns_participant_indexes=True,
+)
