@@ -61,4 +61,4 @@ A suspension that a broken disk kept from committing has [its own entry](uncommi
 
 `tests/consensus/test_failing_machines.py`, and the simulator's feature `failing_replica`.
 
-Seed 36013017 also stalled, on 75426d3, with a replica whose reads hung. It was not examined.
+Seed 36013017 also stalled, on 75426d3, with a replica whose reads hung. Its cause was a [tie of two pre-votes](pre-vote-ties.md).

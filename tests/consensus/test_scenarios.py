@@ -305,3 +305,26 @@ def test_committed_entry_is_never_truncated():
 def test_election_timeout_must_span_several_heartbeats():
     with pytest.raises(ValueError, match="must be at least 400"):
         LogSettings(heartbeat_interval_ms=100)
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_followers_that_time_out_together_do_not_split_the_vote(is_reordered):
+    group, a, b, c = start_group()
+    a.stop()
+    c.expire_election_timeout()
+    b.expire_election_timeout()
+    if is_reordered:
+        while group.envelopes:
+            group.deliver(group.envelopes.pop())
+    group.settle()
+    assert b.is_leader and b.core.term == 2
+
+
+def test_pre_candidate_without_a_quorum_does_not_block_another():
+    group, a, b, c = start_group()
+    a.stop()
+    b.expire_election_timeout()
+    group.envelopes.clear()
+    b.tick(3)
+    group.elect(c)
+    assert c.is_leader

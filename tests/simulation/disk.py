@@ -92,6 +92,7 @@ class MemoryDisk:
         self.after_removal = None
         self.write_count = 0
         self.boot_count = 0
+        self._copy_count = 0
         self._inodes = {}
 
     def open_file(self, name, *, create=False, is_cached=True):
@@ -119,6 +120,10 @@ class MemoryDisk:
 
     def get_size(self, name):
         return len(self._get_inode(name).data)
+
+    def get_change_time_ns(self, name):
+        self._get_inode(name)
+        return self._copy_count
 
     def get_free_bytes(self):
         return max(0, self.capacity_bytes - self.get_used_bytes())
@@ -158,7 +163,9 @@ class MemoryDisk:
         """Return the content of every file by name, as a backup of the directory holds it."""
         return {name: bytes(inode.data) for name, inode in self._inodes.items()}
 
-    def restore_image(self, image):
+    def restore_image(self, image, *, is_file_copy=False):
+        """Unless `is_file_copy`, this is a snapshot of the volume, which keeps the change times."""
+        self._copy_count += is_file_copy
         self._inodes = {name: _Inode(content) for name, content in image.items()}
         self.boot_count += 1
 

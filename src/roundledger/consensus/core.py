@@ -428,7 +428,8 @@ class Consensus:
             is_voting = log.hard_state.voted_for and log.durable_hard_state != log.hard_state
             is_disk_ready = not is_voting and not self.own.is_disk_failing
             can_vote = is_disk_ready and not self._hears_leader(now_ms)
-            self._send_vote_reply(request, is_granted=is_eligible and can_vote)
+            is_granted = is_eligible and can_vote and self._break_pre_vote_tie(request)
+            self._send_vote_reply(request, is_granted=is_granted)
         elif not is_eligible or log.hard_state.voted_for not in (None, candidate):
             self._send_vote_reply(request, is_granted=False)
         else:
@@ -439,6 +440,20 @@ class Consensus:
                 self._send_vote_reply(request, is_granted=True)
             else:
                 self._unanswered_vote = request
+
+    def _break_pre_vote_tie(self, request: VoteRequest) -> bool:
+        """Return whether to grant an eligible pre-vote. Mutual grants would split the election.
+
+        The longer log wins, and then the lower replica index. The winner refuses only while its own
+        pre-vote is recent, because it may be unable to reach a quorum.
+        """
+        if not isinstance(self.role, Candidacy) or not self.role.is_pre_vote:
+            return True
+        is_longer = request.last > self.log.get_position(self.log.last_index)
+        if is_longer or request.sender.replica_index < self.own.replica_index:
+            self.role = self.role.election
+            return True
+        return not self.timer.is_restart_recent()
 
     def _hears_leader(self, now_ms: float) -> bool:
         if isinstance(self.role, Following):

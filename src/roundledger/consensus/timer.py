@@ -42,6 +42,10 @@ class ElectionTimer:
         self._silence_ms = 0
         self._deadline_ms = self._random.randint(self.timeout_ms, max_timeout_ms) + extra_ms
 
+    def is_restart_recent(self) -> bool:
+        """Return whether the replies to requests from the latest restart may still be in flight."""
+        return self._silence_ms < self.timeout_ms // 2
+
     def advance(self) -> bool:
         """Count one tick, and return whether the timeout has expired."""
         tick_ms = self._settings.heartbeat_interval_ms

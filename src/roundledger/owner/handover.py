@@ -108,7 +108,7 @@ async def fetch_successor_draft(
     manifest, orders = owner.run.manifest, await fetch_orders(session, owner.run)
     settings = apply_signed_terms(build_successor_settings(owner), manifest, orders)
     actions = [item.body.action for item in orders]
-    machine_hosts = await fetch_machine_hosts(session, owner.directory)
+    machine_hosts = await fetch_machine_hosts(session, owner)
     settings = apply_deployment(settings, owner.directory, actions, machine_hosts)
     return select_model_files(settings, manifest), await fetch_model_files(session, manifest)
 

@@ -17,7 +17,8 @@ from roundledger.owner.placement import LOOPBACK_HOST, normalize_host, plan_plac
 from roundledger.owner.referees import apply_membership
 from roundledger.owner.requests import STATUS_TIMEOUT_MS
 from roundledger.owner.settings import ClusterSettings, RunSettings
-from roundledger.protocol.api.health import MATCH_HOST, HostQuery
+from roundledger.owner.signing import Owner
+from roundledger.protocol.api.health import MATCH_HOST, HostQuery, HostRequest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
@@ -26,15 +27,16 @@ from roundledger.server.config import NodeConfig, NodeDirectory, NodeSettings
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
 
-async def fetch_machine_hosts(session: Session, directory: RunDirectory) -> set[str]:
+async def fetch_machine_hosts(session: Session, owner: Owner) -> set[str]:
     """Return the hosts of urls.toml that a node confirms. A restored `nodes/` lacks a rename."""
-    urls, hosts = directory.read_urls(), set[str]()
+    urls, hosts = owner.directory.read_urls(), set[str]()
 
     async def ask_node(name: str) -> None:
         query = HostQuery(urlsplit(urls.urls[name]).hostname or "")
+        request = HostRequest(owner.key.sign(owner.run.run_id, query))
         with suppress(RoundledgerError):
             reply = await session.transport.call(
-                name, MATCH_HOST, query, timeout_ms=STATUS_TIMEOUT_MS
+                name, MATCH_HOST, request, timeout_ms=STATUS_TIMEOUT_MS
             )
             if reply.is_machine:
                 hosts.add(query.host)

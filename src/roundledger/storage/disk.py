@@ -80,6 +80,9 @@ class Disk(Protocol):
 
     def get_size(self, name: str) -> int: ...
 
+    def get_change_time_ns(self, name: str) -> int:
+        """Return when the file's inode last changed. No copy of the file preserves that."""
+
     def get_free_bytes(self) -> int: ...
 
 
@@ -305,6 +308,11 @@ class FileDisk:
         path = self._resolve_path(name)
         with _translate_errors("inspect", path):
             return path.stat().st_size
+
+    def get_change_time_ns(self, name: str) -> int:
+        path = self._resolve_path(name)
+        with _translate_errors("inspect", path):
+            return path.stat().st_ctime_ns
 
     def get_free_bytes(self) -> int:
         with _translate_errors("inspect", self._root):

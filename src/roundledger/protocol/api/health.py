@@ -4,6 +4,7 @@ from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.rpc import Endpoint, Route
+from roundledger.protocol.signatures import Signed, Statement
 
 
 class Problem(Message, frozen=True):
@@ -31,8 +32,15 @@ class Health(Reply, frozen=True):
     benchmark_us: Unsigned | None = None
 
 
-class HostQuery(Message, frozen=True):
+class HostQuery(Statement, frozen=True):
+    DOMAIN = "host-query"
+
     host: str
+
+
+class HostRequest(Message, frozen=True):
+    # Signed by the owner, because the reply confirms private addresses.
+    query: Signed[HostQuery]
 
 
 class HostMatch(Reply, frozen=True):
@@ -51,8 +59,8 @@ GET_READINESS = Endpoint(
 )
 MATCH_HOST = Endpoint(
     "match_host",
-    HostQuery,
+    HostRequest,
     HostMatch,
     "Tells whether `host` is the node's certified name or a peer's, and thus not a proxy's.",
-    Route(None, "GET", "/v1/host-match"),
+    Route(None, "POST", "/v1/host-match"),
 )
