@@ -15,5 +15,4 @@ failed term doubled the timeout. That happened four times in a row.
 | The loser abandons, and the winner grants | It ties again if the grant overtakes the winner's request |
 | **The loser abandons, and the winner refuses for half a timeout** | Chosen. A winner without a quorum grants at least half of the time |
 
-**Tests.** `test_followers_that_time_out_together_do_not_split_the_vote` in `tests/consensus/test_scenarios.py` failed before, in both
-orders of delivery.
+**Tests.** `test_followers_that_time_out_together_do_not_split_the_vote` in `tests/consensus/test_scenarios.py` failed before.

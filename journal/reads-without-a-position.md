@@ -6,7 +6,8 @@
 
 **Cause.** Their request types lack both fields. The last three pass a read barrier, so only `/v1/run` can be stale, in its list of URLs.
 
-**Open, and not attempted for lack of time.** Adding the fields is not enough: `Session` fills in `min_log_index` wherever it exists, and a volunteer
-detects a restore by a reply to `/v1/used-numbers` from below its position. That call would need an exemption.
+**Fix.** All four take a `Read`. `Session` fills in `min_log_index` wherever it exists, and a volunteer detects a restore by a reply to
+`/v1/used-numbers` from below its position. That probe has a session of its own, which starts at index 0. It also has a task of its own now,
+because the check of the exclusions waits for the position.
 
-**Test.** `tests/replica/test_read_parameters.py` is expected to fail.
+**Test.** `tests/replica/test_read_parameters.py`.

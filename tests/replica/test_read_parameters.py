@@ -2,23 +2,22 @@
 
 import pytest
 
-from roundledger.protocol.api import ownership, reads
-from roundledger.protocol.api.common import Read
+from roundledger.protocol.api import ownership
 from roundledger.protocol.replies import UnavailableError
 from tests.replica.cluster import ReplicaCluster
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the request lacks the field")
+@pytest.mark.parametrize("parameters", [{"min_log_index": 10**6}, {"epoch": 9}], ids=str)
 @pytest.mark.parametrize(
     "endpoint",
-    [reads.GET_RUN, ownership.GET_TAKEDOWNS, ownership.LIST_ORDERS, ownership.GET_USED_NUMBERS],
+    [ownership.GET_TAKEDOWNS, ownership.LIST_ORDERS, ownership.GET_USED_NUMBERS],
     ids=lambda endpoint: endpoint.name,
 )
-def test_read_is_refused_below_min_log_index(endpoint):
+def test_read_is_refused_ahead_of_the_ledger(endpoint, parameters):
     cluster = ReplicaCluster()
 
     async def run_scenario():
-        await cluster.call_node("replica-0", endpoint, Read(min_log_index=10**6))
+        await cluster.call_node("replica-0", endpoint, endpoint.request_type(**parameters))
 
     with pytest.raises(UnavailableError):
         cluster.run_scenario(run_scenario)

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from roundledger.client.session import WITNESS_COUNT, Session
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.digests import Digest
@@ -95,7 +95,7 @@ class KnownExclusions:
         last_names = list(reports) if witness_count > 1 else []
         for _ in session.replica_names:
             name, reply = await session.select_replica(
-                GET_TAKEDOWNS, Empty(), excluded_names=last_names
+                GET_TAKEDOWNS, Read(), excluded_names=last_names
             )
             if reply.last_opened_round >= round_number:
                 digest = hash_exclusions(reply.exclusions)

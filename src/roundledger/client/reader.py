@@ -62,7 +62,7 @@ class Reader:
         )
 
     async def fetch_takedowns(self) -> Takedowns:
-        return await self.session.call_replica(GET_TAKEDOWNS, Empty())
+        return await self.session.call_replica(GET_TAKEDOWNS, Read())
 
     async def fetch_round(self, round_number: int, epoch: int | None = None) -> reads.RoundReply:
         request = reads.RoundRead(

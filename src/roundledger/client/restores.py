@@ -9,7 +9,7 @@ from roundledger.client.context import ParticipantContext
 from roundledger.client.events import RequestFailed
 from roundledger.client.session import WITNESS_COUNT, Session
 from roundledger.concurrency import TaskScope
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.replies import RequestError
@@ -27,20 +27,19 @@ class RestoreWatcher:
     def __init__(self, context: ParticipantContext) -> None:
         self._context = context
         self._exclusions = context.resources.exclusions
-        self._check_requested = asyncio.Event()
+        self._position_check = asyncio.Event()
+        self._exclusions_check = asyncio.Event()
         self._revision = 0
-        self._has_seen_lagging_node = False
 
     def observe_failure(self, error: Exception) -> None:
         position = error.position if isinstance(error, RequestError) else None
         if position and position.log_index < self._context.session.position.log_index:
-            self._has_seen_lagging_node = True
-            self._check_requested.set()
+            self._position_check.set()
 
     def check_exclusions(self) -> None:
         """A restored ledger can outgrow the position unnoticed, so call this after every poll."""
         if self._exclusions.is_contradicted or self._exclusions.revision != self._revision:
-            self._check_requested.set()
+            self._exclusions_check.set()
 
     async def repeat_after_restores(self, work: Callable[[], Awaitable[T]]) -> T:
         """Cancel `work` after a restore, with its uploads and results, and start it again."""
@@ -49,7 +48,11 @@ class RestoreWatcher:
             self._revision = self._exclusions.revision
             try:
                 async with TaskScope() as scope:
-                    scope.create_task(self._watch_ledger())
+                    for event, check in (
+                        (self._position_check, self._verify_position),
+                        (self._exclusions_check, self._verify_exclusions),
+                    ):
+                        scope.create_task(self._run_checks(event, check))
                     return await work()
             except LedgerRestoredError as error:
                 context.session.forget_position()
@@ -57,30 +60,32 @@ class RestoreWatcher:
                 self._exclusions.forget_rounds()
                 context.emit_event(RequestFailed(f"{error}; continuing from its present state"))
 
-    async def _watch_ledger(self) -> NoReturn:
-        session = self._context.session
+    async def _run_checks(
+        self, requested: asyncio.Event, check: Callable[[], Awaitable[None]]
+    ) -> NoReturn:
         while True:
-            await self._check_requested.wait()
-            self._check_requested.clear()
+            await requested.wait()
+            requested.clear()
             with suppress(RequestError):  # The next poll or failure requests another check.
-                await self._exclusions.fetch_chunk_map(session, 0)
-                if self._exclusions.revision != self._revision:
-                    raise LedgerRestoredError("the ledger has other exclusions than before")
-                if self._has_seen_lagging_node:
-                    self._has_seen_lagging_node = False
-                    await self._verify_position()
-            await asyncio.sleep(max(MIN_CHECK_INTERVAL_MS, session.min_hedge_ms) / 1000)
+                await check()
+            interval_ms = max(MIN_CHECK_INTERVAL_MS, self._context.session.min_hedge_ms)
+            await asyncio.sleep(interval_ms / 1000)
+
+    async def _verify_exclusions(self) -> None:
+        await self._exclusions.fetch_chunk_map(self._context.session, 0)
+        if self._exclusions.revision != self._revision:
+            raise LedgerRestoredError("the ledger has other exclusions than before")
 
     async def _verify_position(self) -> None:
         """The read passes a barrier, so a replica that only lags cannot answer with less."""
         shared = self._context.session
         log_index = shared.position.log_index
-        # A session of its own, whose failures request no further checks.
+        # A session of its own sends no `min_log_index`, and its failures request no further checks.
         session = Session(shared.transport, shared.replica_names, shared.random)
         names: list[str] = []
         for _ in session.replica_names[:WITNESS_COUNT]:
             name, reply = await session.select_replica(
-                GET_USED_NUMBERS, Empty(), excluded_names=names
+                GET_USED_NUMBERS, Read(), excluded_names=names
             )
             if reply.position.log_index >= log_index:
                 return

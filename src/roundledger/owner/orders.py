@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.signing import Owner
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
@@ -49,12 +49,12 @@ def describe_order(order: Signed[Order]) -> str:
 
 
 async def fetch_last_number(session: Session) -> int:
-    return (await session.call_replica(GET_USED_NUMBERS, Empty())).order_count
+    return (await session.call_replica(GET_USED_NUMBERS, Read())).order_count
 
 
 async def skip_used_numbers(session: Session, owner: Owner) -> int:
     """Return the number of the ledger's last order."""
-    used = await session.call_replica(GET_USED_NUMBERS, Empty())
+    used = await session.call_replica(GET_USED_NUMBERS, Read())
     owner.skip_used_numbers(used.invite_count, used.order_count)
     return used.order_count
 

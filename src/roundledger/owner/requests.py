@@ -11,7 +11,7 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.orders import issue_actions, submit_signed_orders
 from roundledger.owner.signing import Owner
-from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import (
     EXCHANGE_INVITE_COUNT,
     GET_USED_NUMBERS,
@@ -68,7 +68,7 @@ async def refresh_counters(owner: Owner) -> None:
     node_name = (await fetch_best_status(owner.directory)).node_name
     async with _create_transport(owner.directory) as transport:
         used = await transport.call(
-            node_name, GET_USED_NUMBERS, Empty(), timeout_ms=STATUS_TIMEOUT_MS
+            node_name, GET_USED_NUMBERS, Read(), timeout_ms=STATUS_TIMEOUT_MS
         )
     owner.skip_used_numbers(used.invite_count, used.order_count)
 

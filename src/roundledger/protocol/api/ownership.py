@@ -1,6 +1,6 @@
 """Replica endpoints for what the owner has issued: numbers, takedowns and inherited invites."""
 
-from roundledger.protocol.api.common import Empty, Reply
+from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.encoding import Message, Record, Unsigned
 from roundledger.protocol.enrollment import Invite
@@ -17,7 +17,7 @@ class UsedNumbers(Reply, frozen=True):
     order_count: Unsigned
 
 
-class OrdersRead(Message, frozen=True):
+class OrdersRead(Read, frozen=True):
     # Only orders with a higher sequence number are listed.
     after_number: Unsigned = 0
 
@@ -94,7 +94,7 @@ CLAIM_INVITE = Endpoint(
 )
 GET_USED_NUMBERS = Endpoint(
     "get_used_numbers",
-    Empty,
+    Read,
     UsedNumbers,
     "The participant indexes and order numbers that the ledger has seen.",
     build_read_route("/v1/used-numbers"),
@@ -108,7 +108,7 @@ LIST_ORDERS = Endpoint(
 )
 GET_TAKEDOWNS = Endpoint(
     "get_takedowns",
-    Empty,
+    Read,
     Takedowns,
     "The chunks of the dataset that the owner has excluded or removed.",
     Route(NodeRole.REPLICA, "GET", "/v1/takedowns", is_round_traffic=True),

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 
 from roundledger.protocol.api import ownership
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
@@ -37,8 +37,9 @@ class OwnershipService:
         verify_signature(self._state.run_id, request.claim, inherited.public_key)
         return ownership.ClaimReply(self._state.position, inherited.invite)
 
-    async def get_used_numbers(self, _: Empty) -> ownership.UsedNumbers:
+    async def get_used_numbers(self, request: Read) -> ownership.UsedNumbers:
         await self._applier.synchronize()
+        await self._applier.prepare_read(request)
         state = self._state
         invite_count = self._applier.memoize(
             "invite_count", lambda: 1 + max([-1, *state.participants, *state.revocations])
@@ -48,6 +49,7 @@ class OwnershipService:
 
     async def list_orders(self, request: ownership.OrdersRead) -> ownership.OrdersReply:
         await self._applier.synchronize()
+        await self._applier.prepare_read(request)
         orders, byte_count = self._state.orders, 0
         start = stop = bisect_right(
             orders, request.after_number, key=lambda order: order.body.sequence_number
@@ -57,8 +59,9 @@ class OwnershipService:
             stop += 1
         return ownership.OrdersReply(self._state.position, tuple(orders[start:stop]))
 
-    async def get_takedowns(self, _: Empty) -> ownership.Takedowns:
+    async def get_takedowns(self, request: Read) -> ownership.Takedowns:
         await self._applier.synchronize()
+        await self._applier.prepare_read(request)
         state = self._state
         return ownership.Takedowns(
             state.position, state.last_opened_round, state.exclusions, state.removed_chunks
