@@ -66,6 +66,8 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }
+    if status.successor_urls:
+        rows["successor"] = " ".join(status.successor_urls)
     if status.loss:
         rows["held-out loss"] = describe_loss(status.loss, status.best_loss)
     lines = list(rows.items())

@@ -1,5 +1,7 @@
 """Whether an order's effect holds. Replicas report success only then, in runs of every version."""
 
+from typing import cast
+
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
@@ -96,6 +98,13 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
     return False
 
 
+def find_handover_order(state: LedgerState) -> Signed[orders.Order] | None:
+    signed_orders = reversed(state.orders)
+    return next(
+        (item for item in signed_orders if isinstance(item.body.action, orders.HandOver)), None
+    )
+
+
 def find_handover(state: LedgerState) -> orders.HandOver | None:
-    actions = (item.body.action for item in reversed(state.orders))
-    return next((action for action in actions if isinstance(action, orders.HandOver)), None)
+    order = find_handover_order(state)
+    return cast(orders.HandOver, order.body.action) if order else None

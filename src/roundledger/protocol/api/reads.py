@@ -106,6 +106,8 @@ class Status(Reply, frozen=True):
     audit_assurance: str = ""
     # The round length in force, which an order can change.
     round_ms: Unsigned | None = None
+    # The replicas of the run that continues this one, once the owner has ordered a hand-over.
+    successor_urls: tuple[str, ...] = ()
 
 
 class RoundSummary(Message, frozen=True):

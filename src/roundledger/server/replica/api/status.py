@@ -9,6 +9,7 @@ from roundledger.consensus.status import LogStatus
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.explanations import describe_assurance, find_pace_limit
 from roundledger.ledger.audits.hooks import count_backlog_rounds
+from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Problem
@@ -110,6 +111,7 @@ class StatusService:
             problems=self._list_run_problems(nodes),
             audit_assurance=describe_assurance(state.audits.policy),
             round_ms=state.policy.round_ms,
+            successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
         )
 
     def _get_log_status(self) -> LogStatus:
