@@ -1,0 +1,61 @@
+"""The owner's last word on a run, which stands in for the run's servers once they are gone."""
+
+from enum import StrEnum
+
+from roundledger.protocol.certificates import Certificate
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Unsigned
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import Advisory, Conviction
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.signatures import PublicKey, Signed, Statement, verify_signature
+
+
+class ClosingReason(StrEnum):
+    # The ledger has applied a `retire` order, so it accepts no further challenge.
+    RETIRED = "retired"
+    # The servers were lost. Ledger entries after the newest surviving ones are unknown.
+    RESTORED = "restored"
+
+
+class ClosingStatement(Statement, frozen=True, array_like=False, kw_only=True):
+    """The run has no final round after `final_round`, and no verdict but those listed here."""
+
+    DOMAIN = "closing"
+
+    reason: ClosingReason
+    # Of the last final round. It holds the manifest, so the statement needs no other file.
+    certificate: Certificate
+    # These three are complete. They can have more than `certificate` shows.
+    advisories: tuple[Advisory, ...]
+    withdrawals: tuple[Withdraw, ...]
+    convictions: tuple[Conviction, ...]
+    # The last round up to which every contribution of this run was re-executed, or 0. A conviction
+    # can void passes, so this overrides the counts of an older certificate.
+    fully_verified_round: Unsigned
+    successor_run_id: Digest | None = None
+    successor_urls: tuple[str, ...] = ()
+
+    @property
+    def final_round(self) -> RoundNumber:
+        return self.certificate.finalization.round_number
+
+    def list_advisories(self, round_number: int) -> list[Advisory]:
+        """Return those that affect the checkpoint of `round_number`."""
+        return [item for item in self.advisories if item.slot.round_number <= round_number]
+
+    def list_withdrawals(self, round_number: int) -> list[Withdraw]:
+        return [item for item in self.withdrawals if item.includes_round(RoundNumber(round_number))]
+
+
+def verify_closing(signed: Signed[ClosingStatement], run_id: Digest, owner_key: PublicKey) -> Run:
+    """Return the closed run, or raise unless `owner_key` signed the statement for `run_id`."""
+    run = verify_manifest(signed.body.certificate.manifest, owner_key)
+    if run.run_id != run_id:
+        raise VerificationError(
+            f"the closing statement is that of run {run.run_id.hex()}, expected {run_id.hex()}"
+        )
+    verify_signature(run_id, signed, owner_key)
+    return run
