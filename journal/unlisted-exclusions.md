@@ -21,6 +21,11 @@ An independent test of this fix found that the record only selected saved hashes
 
 Another found that the record counted only if the parent answered: with its nodes stopped, `init --from` accepted a range without hashes that was excluded after the download. It now needs `--skip-exclusions` then.
 
+**Decision.** Accepting with a note was the wrong default: it published excluded data again, which cannot be undone, to save the owner one command.
+`hand-over` and `init --from` now count every exclusion that was signed in `owner/`, by its hashes and by its chunks, whatever the ledger lists.
+`data discard FILE` is how the owner says that an order was never submitted. It refuses a record that the ledger or the directory has confirmed, which `rm` did not.
+Both expected failures are ordinary tests now.
+
 **Cost.** One small file per exclusion. Earlier releases wrote none, and repeating `data exclude` adds it.
 
 **Tests.** `tests/owner/test_lost_exclusions.py`, on real nodes.

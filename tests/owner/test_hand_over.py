@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.cli.orders import issue_order, query_cluster
+from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
@@ -137,6 +138,27 @@ def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
     next_round = run_json("status", old)["final_round"] + 1
     run_json("withdraw", old, f"{next_round}-", "--reason", "bad rate")
     assert_refused_before_the_end(old, new, "bad rate")
+
+
+@pytest.mark.parametrize("is_after_the_end", [False, True])
+def test_an_earlier_round_is_handed_over_only_after_later_disputes(
+    old, new, monkeypatch, is_after_the_end
+):
+    """The verdict can convict a key that the successor would inherit."""
+    original_call, dispute_counts = Session.call_replica, [1, 1, 1]
+    dispute = Mock(header=Mock(slot=Mock(round_number=2)))
+
+    async def report_dispute(session, endpoint, request, **options):
+        assert not (endpoint is LIST_PARTICIPANTS and dispute_counts)
+        is_open = endpoint is LIST_DISPUTES and dispute_counts
+        if is_open and (await Reader(session).fetch_status()).is_run_complete == is_after_the_end:
+            return Mock(disputes=[dispute] * dispute_counts.pop(), first_recheck_round=None)
+        return await original_call(session, endpoint, request, **options)
+
+    monkeypatch.setattr(Session, "call_replica", report_dispute)
+    result = run_command("hand-over", old, new, "--round", 1)
+    assert result.returncode == (0 if is_after_the_end else 1)
+    assert "round 2" in result.stderr
 
 
 def test_hand_over_that_is_refused_after_the_end_can_be_completed(old, new):
@@ -268,6 +290,13 @@ def test_the_exclusions_of_a_grandparent_still_hold(old, new, tmp_path):
         assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
 
 
+def sign_and_discard_exclusion(path, byte_range, output):
+    earlier_paths = set(path.glob("owner/excluded-*.bin"))
+    run_json("data", "exclude", path, "--bytes", byte_range, "--output", output)
+    (record_path,) = set(path.glob("owner/excluded-*.bin")) - earlier_paths
+    run_json("data", "discard", record_path)
+
+
 def fetch_parent(path, output):
     """Return the options of `init` that continue its latest checkpoint."""
     owner = Owner(path)
@@ -284,8 +313,8 @@ def test_a_document_is_recognized_among_other_text(old, new, tmp_path, byte_coun
     run_json("data", "exclude", old, "--bytes", "20000-20099")
     if is_removed:
         run_json("data", "remove", old)
-    # An order that was never submitted excludes nothing.
-    run_json("data", "exclude", old, "--bytes", "100-199", "--output", tmp_path / "order")
+    # An order that was never submitted excludes nothing once its record is discarded.
+    sign_and_discard_exclusion(old, "100-199", tmp_path / "order")
     for copy in (document, TEXT[20_000:20_100]):
         (tmp_path / "text").write_text(f"{TEXT[:8000]} {copy} {TEXT[30_000:]}")
         assert_refused_before_the_end(old, new, "excluded data")
@@ -663,11 +692,10 @@ def test_submit_checks_the_recommended_round_of_a_new_withdrawal(old, tmp_path):
     run_json("submit", old, tmp_path / "1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore may have lost the order")
-def test_an_unapplied_exclusion_file_refuses_no_continuation(old, new, tmp_path):
+def test_a_discarded_exclusion_file_refuses_no_continuation(old, new, tmp_path):
     url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
     run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
-    run_json("data", "exclude", old, "--bytes", "9000-9099", "--output", tmp_path / "order")
+    sign_and_discard_exclusion(old, "9000-9099", tmp_path / "order")
     options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--parent-directory", old)
     run_json("init", new, *options, "--text", tmp_path / "text")
 

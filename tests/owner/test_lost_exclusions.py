@@ -45,8 +45,8 @@ def start_lost_history(path):
     backup.rename(path / "nodes")
 
 
-def submit_from_other_directory(path):
-    run_json("data", "exclude", path, *LOST_RANGE, "--output", path.parent / "public/order")
+def submit_from_other_directory(path, byte_range=LOST_RANGE):
+    run_json("data", "exclude", path, *byte_range, "--output", path.parent / "public/order")
     shutil.copy(path / "manifest.bin", public := path.parent / "public")
     shutil.copy(path / "ephemeral-urls.toml", public / "urls.toml")
     run_json("submit", public, public / "order")
@@ -79,16 +79,19 @@ def test_a_checkpoint_shows_that_an_exclusion_file_was_lost(parent, tmp_path):
         assert "excluded data" in run_failing("init", tmp_path / "next", *options)
 
 
-def test_an_unlisted_exclusion_refuses_a_continuation_until_its_file_is_deleted(parent, tmp_path):
+def test_an_unlisted_exclusion_refuses_successors_until_it_is_discarded(
+    parent, tmp_path
+):
     with start_lost_history(parent):
         submit_from_other_directory(parent)
     with start_cluster(parent):
         options = *fetch_parent(parent, tmp_path / "checkpoint"), "--parent-directory", parent
         (record_path,) = parent.glob("owner/excluded-*.bin")
         assert str(record_path) in run_failing("init", tmp_path / "next", *options)
-        assert str(record_path) in run_command("hand-over", parent, tmp_path / "new").stderr
-        record_path.unlink()
+        assert str(record_path) in run_failing("hand-over", parent, tmp_path / "new")
+        run_json("data", "discard", record_path)
         run_json("init", tmp_path / "next", *options)
+        run_json("hand-over", parent, tmp_path / "new")
 
 
 def test_an_exclusion_of_all_training_data_is_not_signed(parent, tmp_path):
@@ -125,14 +128,23 @@ def test_a_confirmed_exclusion_needs_the_parent_or_the_skip_option(parent, tmp_p
     run_json("init", tmp_path / "next", *options, "--skip-exclusions")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like a file that nobody submitted"
-)
-def test_hand_over_refuses_a_lost_exclusion_that_was_submitted_elsewhere(parent, tmp_path):
+@pytest.mark.parametrize("byte_range", [LOST_RANGE, ("--bytes", "9000-9009")])
+def test_successors_refuse_a_lost_exclusion_that_was_submitted_elsewhere(
+    parent, tmp_path, byte_range
+):
     with start_lost_history(parent):
-        submit_from_other_directory(parent)
+        submit_from_other_directory(parent, byte_range)
     with start_cluster(parent):
-        result = run_command("hand-over", parent, tmp_path / "new")
-    if result.returncode == 0:
-        pytest.fail("the successor has the excluded data")
-    assert "has excluded data" in result.stderr
+        run_json("data", "exclude", parent, "--bytes", "0-99")
+        options = *fetch_parent(parent, tmp_path / "checkpoint"), "--parent-directory", parent
+        assert "has excluded data" in run_failing("init", tmp_path / "next", *options)
+        assert "has excluded data" in run_failing("hand-over", parent, tmp_path / "new")
+
+
+def test_only_an_unapplied_exclusion_can_be_discarded(parent):
+    with start_cluster(parent):
+        submit_from_other_directory(parent)
+        (record_path,) = parent.glob("owner/excluded-*.bin")
+        assert "was applied" in run_failing("data", "discard", record_path)
+        assert "is not an owner/" in run_failing("data", "discard", parent / "owner/owner.key")
+    assert record_path.exists() and (parent / "owner/owner.key").exists()

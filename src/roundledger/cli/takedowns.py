@@ -121,6 +121,33 @@ def exclude_data(
         raise
 
 
+@app.command("discard")
+def discard_exclusion(
+    file: Annotated[Path, typer.Argument(help="The owner/excluded-*.bin that a refusal names.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Declare that an exclusion which was signed with --output was never submitted.
+
+    Successors may then train on its data.
+    """
+    from roundledger.client.reader import Reader
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.excluded_documents import discard_record
+    from roundledger.protocol.replies import UnavailableError
+    from roundledger.protocol.takedowns import merge_exclusions
+
+    path, ranges = file.resolve(), tuple["ChunkRange", ...]()
+    directory = RunDirectory(path.parent.parent)
+    try:
+        takedowns = query_cluster(directory, lambda session: Reader(session).fetch_takedowns())
+        ranges = merge_exclusions(takedowns.exclusions)
+    except UnavailableError as error:
+        print_notes(f"Not checked: that the ledger lacks this exclusion: {error}")
+    discard_record(path, ranges)
+    message = f"Discarded {file}. Delete its order file too, which can still be submitted."
+    print_report({"discarded": str(path)}, message, as_json=as_json)
+
+
 @app.command("remove")
 def remove_data(
     directory: RunDirectoryArgument,

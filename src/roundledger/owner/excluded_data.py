@@ -1,7 +1,7 @@
 """Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,7 +9,11 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
-from roundledger.owner.excluded_documents import iterate_document_fingerprints, read_applied_ranges
+from roundledger.owner.excluded_documents import (
+    iterate_document_fingerprints,
+    list_unconfirmed_records,
+    read_signed_ranges,
+)
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprint, find_fingerprints
 from roundledger.owner.signed_removals import read_saved_digests
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -53,6 +57,22 @@ class ExcludedDataError(ConfigurationError):
         self.offsets = offsets
 
 
+@contextmanager
+def name_unconfirmed_records(
+    owner_path: Path | None, listed_ranges: Sequence[ChunkRange]
+) -> Iterator[None]:
+    """Add to a refusal how to go on if its cause is an order that nobody submitted."""
+    try:
+        yield
+    except ExcludedDataError as error:
+        if not (paths := owner_path and list_unconfirmed_records(owner_path, listed_ranges)):
+            raise
+        raise ConfigurationError(
+            f"{error}. No replica lists the exclusion of {' and '.join(map(str, paths))}: if its "
+            "order was never submitted, pass that file to `roundledger data discard`"
+        ) from error
+
+
 def _refuse_copies(dataset: Dataset, copies: Iterable[_Copy]) -> None:
     if offsets := dict(copies):
         raise ExcludedDataError(dataset.spec.byte_count, offsets)
@@ -88,7 +108,7 @@ class ExcludedData:
     exclusions: tuple[Exclusion, ...] = ()
 
     def list_document_fingerprints(self, owner_path: Path) -> list[Fingerprint]:
-        ranges = merge_exclusions(self.exclusions)
+        ranges = (*merge_exclusions(self.exclusions), *read_signed_ranges(owner_path))
         return list(iterate_document_fingerprints(owner_path, ranges, self.chunks))
 
     def check_dataset(self, dataset: Dataset) -> None:
@@ -172,15 +192,15 @@ async def fetch_excluded_data(
     shards_path: Path | None = None,
     owner_path: Path | None = None,
 ) -> ExcludedData | None:
-    """With `owner_path`, include the exclusions that a restored ledger has lost."""
+    """With `owner_path`, include the signed exclusions that the ledger does not list."""
     if manifest.format_version == 1:
         return None
     takedowns = await Reader(session).fetch_takedowns()
     chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
     indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
     if owner_path:  # The chunks of a lost removal are erased, and have fingerprints.
-        applied = set(list_range_indexes(read_applied_ranges(owner_path)))
-        indexes = sorted(applied.difference(read_saved_digests(owner_path)).union(indexes))
+        signed = set(list_range_indexes(read_signed_ranges(owner_path)))
+        indexes = sorted(signed.difference(read_saved_digests(owner_path)).union(indexes))
     if not indexes:
         return None
     indexes = [index for index in indexes if not contains_chunk(removed.ranges, index)]

@@ -18,7 +18,7 @@ from roundledger.owner.fingerprints import (
 )
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.takedowns import (
     ChunkRange,
     Exclusion,
@@ -26,6 +26,7 @@ from roundledger.protocol.takedowns import (
     merge_exclusions,
     merge_ranges,
 )
+from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.dataset import PartialDataset, WholeDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES
@@ -35,7 +36,7 @@ _APPLIED_KIND = "applied-exclusion"
 
 
 class _Documents(Record, frozen=True):
-    # The file is written before the order, and applies only once the ledger excludes these.
+    # The file is written before the order that excludes these.
     ranges: Sequence[ChunkRange]
     fingerprints: Sequence[Fingerprint]
     # The start and stop of each `--bytes`, which an offline command cannot read.
@@ -90,16 +91,27 @@ def _select_records(
     }
 
 
-def read_unlisted_fingerprints(
-    directory: Path, excluded_ranges: Sequence[ChunkRange]
-) -> dict[Path, Sequence[Fingerprint]]:
-    """Return those of exclusions that were signed, and are not known to have been applied."""
-    records = _select_records(directory, excluded_ranges, is_applied=False)
-    return {path: record.fingerprints for path, record in records.items()}
+def read_signed_ranges(directory: Path) -> tuple[ChunkRange, ...]:
+    """Return the chunks of every exclusion that was signed here, and neither refused nor discarded.
+
+    An order file that was submitted elsewhere and then lost looks like one that nobody submitted.
+    """
+    signed = (item for record in _read_records(directory).values() for item in record.ranges)
+    return merge_ranges((*signed, *read_applied_ranges(directory)))
 
 
-def describe_unlisted_record(path: Path) -> str:
-    return f"Not checked: the data of {path}, whose exclusion the ledger does not list."
+def list_unconfirmed_records(directory: Path, listed_ranges: Sequence[ChunkRange]) -> list[Path]:
+    """Return the files of exclusions that were signed, and are not known to have been applied."""
+    return list(_select_records(directory, listed_ranges, is_applied=False))
+
+
+def discard_record(path: Path, listed_ranges: Sequence[ChunkRange]) -> None:
+    """Delete the record of an exclusion whose order the owner never submitted."""
+    if path not in _read_records(path.parent):
+        raise ConfigurationError(f"{path} is not an owner/excluded-*.bin file of a run directory")
+    if path not in list_unconfirmed_records(path.parent, listed_ranges):
+        raise ConfigurationError(f"the exclusion of {path} was applied, which cannot be undone")
+    FileDisk(path.parent).delete_file(path.name)
 
 
 def has_document_records(directory: Path, exclusions: Sequence[Exclusion]) -> bool:

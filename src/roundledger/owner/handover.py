@@ -17,12 +17,15 @@ from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
+from roundledger.owner.excluded_data import (
+    check_fingerprints,
+    fetch_excluded_data,
+    name_unconfirmed_records,
+)
 from roundledger.owner.excluded_documents import (
-    describe_unlisted_record,
     has_document_records,
     iterate_document_fingerprints,
-    read_unlisted_fingerprints,
+    read_signed_ranges,
 )
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
@@ -159,10 +162,10 @@ class Predecessor:
             await issue_actions(session, self.owner, [handover])
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             try:
-                round_number = await self._wait_for_checkpoint(session)
+                last_round = await self._wait_for_checkpoint(session)
                 with suppress(RoundledgerError, OSError):  # The successor does not need it.
                     write_file(self.owner.directory.handover_marker_path, b"")
-                return await self._fetch_parent(session, round_number, urls, successor)
+                return await self._fetch_parent(session, last_round, urls, successor)
             except RoundledgerError as error:
                 raise ConfigurationError(
                     f"{error}. The old run has ended and its volunteers wait: remove that cause, "
@@ -193,6 +196,20 @@ class Predecessor:
         check_later_amendments(successor.settings, run.manifest, orders)
         actions = (order.body.action for order in orders)
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
+        ranges = merge_ranges(item for action in exclusions for item in action.ranges)
+        with name_unconfirmed_records(self.owner.directory.owner_path, ranges):
+            await self._check_datasets(session, successor, exclusions, ancestry)
+        return orders
+
+    async def _check_datasets(
+        self,
+        session: Session,
+        successor: Successor,
+        exclusions: set[ExcludeData],
+        ancestry: Ancestry | None,
+    ) -> None:
+        """`ancestry` is given only for the check before the end of the run."""
+        run = self.owner.run
         owner_path, shards_path = self.owner.directory.owner_path, self.owner.directory.shards_path
         source = nullcontext(session), run.manifest, shards_path, owner_path
         saved = set(read_fingerprints(owner_path))
@@ -215,7 +232,8 @@ class Predecessor:
                 )
             successor.checked_exclusions.update(exclusions)
         # Also the documents that `data exclude` recorded without a new order, and lost orders.
-        ranges = merge_ranges(item for action in exclusions for item in action.ranges)
+        listed = (item for action in exclusions for item in action.ranges)
+        ranges = (*listed, *read_signed_ranges(owner_path))
         saved.update(
             iterate_document_fingerprints(
                 owner_path, ranges, PartialDataset(run.manifest.recipe.dataset)
@@ -230,9 +248,6 @@ class Predecessor:
             with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
                 await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
-        for path in read_unlisted_fingerprints(owner_path, ranges) if ancestry else ():
-            self.report_progress(describe_unlisted_record(path))
-        return orders
 
     async def _check_ancestors(self, successor: Successor, ancestry: Ancestry) -> None:
         for item in ancestry.certificates:
@@ -262,7 +277,7 @@ class Predecessor:
             raise ConfigurationError("the run has no final round to continue from")
         if (round_number := self.round_number or status.final_round) > status.final_round:
             raise ConfigurationError(f"--round {round_number} is not final")
-        await check_undisputed(session, round_number)
+        await check_undisputed(session, status.final_round)
         build_parent_link(await fetch_current_certificate(session, run, round_number), ancestry)
         if self.round_number:
             return
@@ -277,21 +292,24 @@ class Predecessor:
         successor.settings.check_schedule(run.manifest.initial_step_count + candidates[-1])
 
     async def _wait_for_checkpoint(self, session: Session) -> int:
-        """Return the round to continue from, once no open dispute can give it an advisory."""
+        """Return the last round, once no dispute is open.
+
+        One about a round after `round_number` can still convict a key that the successor inherits.
+        """
         has_reported = False
         while True:
             if (status := await Reader(session).fetch_status()).is_run_complete:
-                round_number = self.round_number or status.final_round
-                if not (disputed_round := await find_disputed_round(session, round_number)):
-                    return round_number
+                if not (disputed_round := await find_disputed_round(session, status.final_round)):
+                    return status.final_round
                 if not has_reported:
                     self.report_progress(f"Waiting for the dispute about round {disputed_round}.")
                 has_reported = True
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _fetch_parent(
-        self, session: Session, round_number: int, urls: tuple[str, ...], successor: Successor
+        self, session: Session, last_round: int, urls: tuple[str, ...], successor: Successor
     ) -> ParentCheckpoint:
+        round_number = self.round_number or last_round
         run, downloader = self.owner.run, Downloader(session, self.owner.run.manifest)
         certificate = await fetch_current_certificate(session, run, round_number)
         checkpoint, optimizer_rows, step_count = certificate.finalization.checkpoint, None, 0
@@ -312,8 +330,8 @@ class Predecessor:
         successor.settings.check_schedule(step_count)
         # The downloads can take minutes, so read everything that an order can change after them.
         orders, ancestry = await self._check_terms(session, successor), await self._fetch_ancestry()
+        await check_undisputed(session, last_round)
         participants = await fetch_inherited_participants(session, self.owner, orders)
-        await check_undisputed(session, round_number)
         certificate = await fetch_current_certificate(session, run, round_number)
         return ParentCheckpoint(
             run.manifest,

@@ -166,8 +166,8 @@ async def check_undisputed(session: Session, last_round: int) -> None:
     if round_number := await find_disputed_round(session, last_round):
         raise ConfigurationError(
             f"a recheck or a challenge of the final round {round_number} is open, or one that "
-            "can void its passes, so the checkpoint may rest on a fake; try again once a referee "
-            "has settled it"
+            "can void its passes, so the new run may inherit a fake or its author; try again once "
+            "a referee has settled it"
         )
 
 

@@ -1,7 +1,7 @@
 """Collects what the ancestors of a new run have excluded, and checks its dataset."""
 
-from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -13,15 +13,14 @@ from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import (
     ExcludedData,
-    ExcludedDataError,
     check_fingerprints,
     fetch_excluded_data,
+    name_unconfirmed_records,
 )
 from roundledger.owner.excluded_documents import (
-    describe_unlisted_record,
     iterate_document_fingerprints,
     read_applied_ranges,
-    read_unlisted_fingerprints,
+    read_signed_ranges,
 )
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.parent import ParentCheckpoint
@@ -32,7 +31,7 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.takedowns import merge_exclusions
+from roundledger.protocol.takedowns import ChunkRange, merge_exclusions
 from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.checkpoint_source import read_source
@@ -71,8 +70,8 @@ class ParentExclusions:
     # From the `owner/` of `_parent`.
     saved: set[Fingerprint] = field(default_factory=set)
     _parent: _Ancestor | None = None
-    # By file in that `owner/`. Their orders may never have been applied.
-    _unlisted: dict[Path, Sequence[Fingerprint]] = field(default_factory=dict)
+    # What the parent's ledger excludes.
+    _listed_ranges: Sequence[ChunkRange] = ()
 
     async def collect_exclusions(
         self, path: Path, settings: ParentSettings, parent: ParentCheckpoint
@@ -91,7 +90,7 @@ class ParentExclusions:
         self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, revoked, owner_path)
         own = await self._ask_run(self._parent, is_required=bool(parent.urls))
         listed = own.exclusions if own else ()
-        if is_incomplete := len(listed) < source.exclusion_count:
+        if len(listed) < source.exclusion_count:
             if not self.skips_failures:
                 raise ConfigurationError(
                     "the parent run had excluded data when the checkpoint was fetched, and no "
@@ -101,14 +100,9 @@ class ParentExclusions:
             self.notes.append("Not checked: all of the data that the parent run had excluded.")
         if directory:
             chunks = own.chunks if own else PartialDataset(parent.recipe.dataset)
-            ranges = merge_exclusions(listed)
+            self._listed_ranges = merge_exclusions(listed)
+            ranges = (*self._listed_ranges, *read_signed_ranges(directory.owner_path))
             self.saved.update(iterate_document_fingerprints(directory.owner_path, ranges, chunks))
-            unlisted = read_unlisted_fingerprints(directory.owner_path, ranges)
-            if listed and not is_incomplete:
-                self.notes += map(describe_unlisted_record, unlisted)
-            else:
-                self._unlisted = unlisted
-                self.saved.update(*unlisted.values())
         await self.ask_ancestors(parent.manifest, parent.ancestry)
         if self.excluded and not directory:
             self.notes.append(
@@ -145,7 +139,7 @@ class ParentExclusions:
         for run, check in checks:
             source = run.open_session(), run.manifest, run.shards_path, run.owner_path
             with (
-                self._name_unlisted_records(),
+                name_unconfirmed_records(run.owner_path, self._listed_ranges),
                 ignore_chunk_matches(ignores_chunks, self.notes.append),
             ):
                 await check_unless_shared(check, *source, self.saved)
@@ -153,26 +147,14 @@ class ParentExclusions:
             *(build_fingerprints(item.chunks, item.served_indexes) for _, item in self.excluded)
         )
 
-    @contextmanager
-    def _name_unlisted_records(self) -> Iterator[None]:
-        try:
-            yield
-        except ExcludedDataError as error:
-            for path, fingerprints in self._unlisted.items():
-                if error.offsets.keys() & fingerprints:
-                    raise ConfigurationError(
-                        f"{error}. No replica lists that exclusion: if its order was never "
-                        f"applied, delete {path} instead"
-                    ) from error
-            raise
-
     async def _ask_run(self, run: _Ancestor, is_required: bool) -> ExcludedData | None:
         if run.manifest.format_version == 1:
             return None
         applied = read_applied_ranges(run.owner_path) if run.owner_path else ()
+        signed = read_signed_ranges(run.owner_path) if run.owner_path else ()
         try:
             async with run.open_session() as session:
-                if not ((await Reader(session).fetch_takedowns()).exclusions or applied):
+                if not ((await Reader(session).fetch_takedowns()).exclusions or signed):
                     return None
                 is_required = True
                 excluded = await fetch_excluded_data(

@@ -9,7 +9,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.excluded_data import ExcludedDataError
-from roundledger.owner.excluded_documents import read_applied_ranges
+from roundledger.owner.excluded_documents import read_signed_ranges
 from roundledger.owner.fingerprints import Fingerprint, find_fingerprints, select_edge_digests
 from roundledger.owner.served_shards import ServedShards
 from roundledger.protocol.errors import RoundledgerError
@@ -68,6 +68,6 @@ async def _find_kept_copies(
         local = ShardedDataset(shards_path, local.spec, manifest.recipe.shards)
     kept = ServedShards(local, Downloader(session, manifest))
     listed = merge_exclusions((await Reader(session).fetch_takedowns()).exclusions)
-    applied = read_applied_ranges(owner_path) if owner_path else ()
-    kept.removed = RemovedChunks(merge_ranges((*listed, *applied)))
+    signed = read_signed_ranges(owner_path) if owner_path else ()
+    kept.removed = RemovedChunks(merge_ranges((*listed, *signed)))
     return await asyncio.to_thread(set, (item for item, _ in find_fingerprints(kept, fingerprints)))
