@@ -10,6 +10,7 @@ from roundledger.owner.signing import _Counters, _InviteCount, _OrderFile
 from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim, IssuedInvites
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.certificates import Cosigned, LedgerNotice
+from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.encoding import NamedRecord
 from roundledger.protocol.enrollment import Redemption
 from roundledger.protocol.entries import Command, Entry
@@ -39,6 +40,7 @@ ROOTS_BY_TITLE = {
         TileWitness,
         _AncestorsFile,
         LedgerNotice,
+        ClosingStatement,
     ),
     "Owner records": (
         _OrderFile,

@@ -10,7 +10,7 @@ from roundledger.protocol.history import Advisory, Conviction
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.orders import Withdraw
-from roundledger.protocol.signatures import PublicKey, Signed, Statement, verify_signature
+from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed, verify_signature
 
 
 class ClosingReason(StrEnum):
@@ -20,23 +20,25 @@ class ClosingReason(StrEnum):
     RESTORED = "restored"
 
 
-class ClosingStatement(Statement, frozen=True, array_like=False, kw_only=True):
-    """The run has no final round after `final_round`, and no verdict but those listed here."""
+class ClosingStatement(NamedStatement, frozen=True, kw_only=True):
+    """The run has no final round after `final_round`, and no verdict but those listed here.
+
+    `advisories`, `convictions` and `withdrawals` can have more than `certificate` shows.
+    """
 
     DOMAIN = "closing"
 
-    reason: ClosingReason
+    advisories: tuple[Advisory, ...] = ()
     # Of the last final round. It holds the manifest, so the statement needs no other file.
     certificate: Certificate
-    # These three are complete. They can have more than `certificate` shows.
-    advisories: tuple[Advisory, ...]
-    withdrawals: tuple[Withdraw, ...]
-    convictions: tuple[Conviction, ...]
+    convictions: tuple[Conviction, ...] = ()
     # The last round up to which every contribution of this run was re-executed, or 0. A conviction
     # can void passes, so this overrides the counts of an older certificate.
     fully_verified_round: Unsigned
+    reason: ClosingReason
     successor_run_id: Digest | None = None
     successor_urls: tuple[str, ...] = ()
+    withdrawals: tuple[Withdraw, ...] = ()
 
     @property
     def final_round(self) -> RoundNumber:
