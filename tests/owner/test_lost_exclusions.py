@@ -79,9 +79,7 @@ def test_a_checkpoint_shows_that_an_exclusion_file_was_lost(parent, tmp_path):
         assert "excluded data" in run_failing("init", tmp_path / "next", *options)
 
 
-def test_an_unlisted_exclusion_refuses_successors_until_it_is_discarded(
-    parent, tmp_path
-):
+def test_an_unlisted_exclusion_refuses_successors_until_it_is_discarded(parent, tmp_path):
     with start_lost_history(parent):
         submit_from_other_directory(parent)
     with start_cluster(parent):
