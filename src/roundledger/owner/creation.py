@@ -162,6 +162,8 @@ def _write_run(
     originals: list[bytes] = []
     if model:
         plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
+        for line in model.check_data():
+            report_note(line)
         # A concurrent command would replace the shards after their digests are computed.
         locks.enter_context(lock_directory(shards_path.with_suffix(".lock")))
         directory.check_unused()

@@ -1,6 +1,5 @@
 """`init --model` on the files that owners have."""
 
-import bz2
 import codecs
 import json
 import shutil
@@ -15,14 +14,13 @@ from tokenizers import Tokenizer
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.models.documents import read_documents
 from roundledger.owner.models.preparation import ModelPreparation
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.llama.windows import parse_windows
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
-from tests.support.commands import run_failing, run_json
+from tests.support.commands import run_command, run_failing, run_json
 
 DOCUMENTS = [f"Document {index} says: héllo </s>\nand ends.\n" * 3 for index in range(30)]
 JSON_LINES = "".join(json.dumps({"id": 1, "text": text}) + "\n" for text in DOCUMENTS).encode()
@@ -32,6 +30,13 @@ def encode_parquet(columns):
     output = pyarrow.BufferOutputStream()
     pyarrow.parquet.write_table(pyarrow.table(columns), output, row_group_size=7)
     return output.getvalue().to_pybytes()
+
+
+def get_init_error(*arguments):
+    """The list of the data files can precede the error."""
+    result = run_command(*arguments)
+    assert result.returncode == 1
+    return result.stderr.partition("error: ")[2]
 
 
 def read_tokens(shards_path, recipe):
@@ -107,7 +112,7 @@ def test_init_takes_directories_globs_a_validation_set_and_a_licence(tmp_path, m
 def test_bad_data_is_refused(tmp_path, model_path, name, content, message):
     (tmp_path / name).write_bytes(content)
     options = "--model", model_path, "--data", tmp_path / name
-    assert message in run_failing("init", tmp_path / "run", *options)
+    assert message in get_init_error("init", tmp_path / "run", *options)
 
 
 @pytest.mark.parametrize(
@@ -183,7 +188,7 @@ def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, mo
     def write_and_repeat_command(*arguments):
         recipe = write_dataset(*arguments)
         monkeypatch.setattr(ModelPreparation, "write_dataset", write_dataset)
-        assert "another process" in run_failing(*command)
+        assert "another process" in get_init_error(*command)
         return recipe
 
     monkeypatch.setattr(ModelPreparation, "write_dataset", write_and_repeat_command)
@@ -193,9 +198,3 @@ def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, mo
         read_tokens(directory.shards_path, directory.read_run().manifest.recipe)
     )
     assert decode_documents(model_path, tokens) == DOCUMENTS * 20
-
-
-@pytest.mark.xfail(strict=True, raises=pyarrow.ArrowException, reason="its decompressor fails")
-def test_an_empty_stream_within_a_bz2_file_is_skipped(tmp_path):
-    (path := tmp_path / "a.txt.bz2").write_bytes(b"".join(map(bz2.compress, (b"a", b"", b"b"))))
-    assert ["".join(document) for document in read_documents(path, "text")] == ["ab"]

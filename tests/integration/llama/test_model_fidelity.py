@@ -14,7 +14,7 @@ from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers,
 from transformers import AutoTokenizer, LlamaConfig, LlamaForCausalLM
 
 from roundledger.owner.models.configuration import parse_configuration
-from roundledger.owner.models.documents import list_data_files
+from roundledger.owner.models.data_files import list_data_files
 from roundledger.owner.models.preparation import ModelPreparation
 from roundledger.owner.parent import ParentRun
 from roundledger.owner.settings import ModelSettings, TrainingSettings
@@ -199,7 +199,8 @@ def test_a_glob_includes_the_directories_that_it_matches(tmp_path):
     paths = [tmp_path / "validation-a" / "part" / "0.txt", tmp_path / "validation-b.txt"]
     for item in paths:
         item.touch()
-    assert list_data_files(tmp_path, ["validation-*"]) == list_data_files(tmp_path, ["."]) == paths
+    for pattern in ("validation-*", "."):
+        assert list_data_files(tmp_path, [pattern]).paths == paths
     (tmp_path / "validation-a" / "link").symlink_to("absent")
     with pytest.raises(ConfigurationError, match="broken link"):
         list_data_files(tmp_path, ["validation-a"])

@@ -1,15 +1,20 @@
 """Streams the documents of text, JSONL and Parquet files."""
 
-import glob
 import io
-from collections.abc import Iterator, Sequence
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TextIO
 
-import msgspec
 import pyarrow
 import pyarrow.parquet
 
+from roundledger.owner.models.compression import (
+    DECOMPRESSION_ERRORS,
+    get_format_suffix,
+    open_decompressed,
+)
 from roundledger.protocol.errors import ConfigurationError
 
 # A document is a sequence of passages, so that one of any length can be tokenized in parts.
@@ -19,49 +24,43 @@ PASSAGE_CHARACTERS = 32 * 1024
 MAX_JSON_LINE_CHARACTERS = 64 * 1024**2
 PARQUET_BATCH_ROWS = 128
 PARQUET_BUFFER_BYTES = 1024**2
-_COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".zstd": "zstd", ".bz2": "bz2"}
 _JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
+RECORD_SUFFIXES = (*_JSON_SUFFIXES, ".parquet")
+_LFS_POINTER_PREFIX = b"version https://git-lfs.github.com/spec/"
 
 
-def _expand_pattern(directory: Path, expression: str) -> set[str]:
-    """Return the matching names, and those below each matching directory."""
-    names = set(glob.glob(expression, root_dir=directory, recursive=True))  # noqa: PTH207
-    # After `**`, the names below a directory have matched already.
-    for name in () if Path(expression).name == "**" else list(names):
-        if (directory / name).is_dir():
-            names |= _expand_pattern(directory, f"{glob.escape(name)}/**")
-    return names
+@contextmanager
+def report_read_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 text: {error.reason}") from error
+    except (OSError, ValueError, pyarrow.ArrowException, *DECOMPRESSION_ERRORS) as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
 
 
-def list_data_files(directory: Path, patterns: Sequence[str]) -> list[Path]:
-    """Expand files, directories and globs, each in sorted order and without hidden files."""
-    files: dict[Path, Path] = {}
-    for pattern in patterns:
-        expanded = Path(pattern).expanduser()
-        path = directory / expanded
-        expression = glob.escape(str(expanded)) if path.exists() else str(expanded)
-        paths = [directory / name for name in sorted(_expand_pattern(directory, expression))]
-        for item in filter(Path.is_dir, paths):
-            next(item.iterdir(), None)  # `glob` skips an unreadable directory without an error.
-        if not (matches := [item for item in paths if not item.is_dir()]):
-            raise ConfigurationError(f"no file matches {str(path)!r}")
-        if other_path := next((item for item in matches if not item.is_file()), None):
-            raise ConfigurationError(f"{other_path} is a broken link or not a regular file")
-        files |= {match.resolve(): match for match in matches}
-    return list(files.values())
+def refuse_lfs_pointer(path: Path) -> None:
+    if not path.is_file():  # A pipe can be read only once.
+        return
+    with path.open("rb") as file:
+        if file.read(len(_LFS_POINTER_PREFIX)) == _LFS_POINTER_PREFIX:
+            raise ConfigurationError(
+                f"{path} is a Git LFS pointer and not the file itself; run `git lfs pull`"
+            )
 
 
 def read_documents(path: Path, text_field: str) -> Iterator[Document]:
     """A text file is one document, and so is each line of JSONL and each row of Parquet."""
-    compression = _COMPRESSIONS.get(path.suffix.lower())
-    suffix = (path.with_suffix("") if compression else path).suffix.lower()
+    refuse_lfs_pointer(path)
+    suffix = get_format_suffix(path)
     if suffix == ".parquet":
         yield from _read_parquet(path, text_field)
-        return
-    with io.TextIOWrapper(pyarrow.input_stream(path, compression), "utf-8-sig") as file:
-        if suffix in _JSON_SUFFIXES:
+    elif suffix in _JSON_SUFFIXES:
+        # Only `text_field` must be UTF-8.
+        with io.TextIOWrapper(open_decompressed(path), "utf-8-sig", "surrogateescape") as file:
             yield from _read_json_lines(file, text_field)
-        else:
+    else:
+        with io.TextIOWrapper(open_decompressed(path), "utf-8-sig") as file:
             yield map(_require_text, _split_passages(file))
 
 
@@ -77,19 +76,33 @@ def _require_text(passage: str) -> str:
 
 
 def _read_json_lines(file: TextIO, text_field: str) -> Iterator[Document]:
-    row_type = msgspec.defstruct("Row", [("text", str | None)], rename={"text": text_field})
-    decoder = msgspec.json.Decoder(row_type)
+    # Unlike msgspec, `json` accepts NaN and lone surrogates, which published metadata has.
+    decoder = json.JSONDecoder(parse_int=float, strict=False)
     lines = iter(lambda: file.readline(MAX_JSON_LINE_CHARACTERS + 1), "")
     for number, line in enumerate(lines, 1):
         if len(line) > MAX_JSON_LINE_CHARACTERS:
             raise ValueError(f"line {number} exceeds {MAX_JSON_LINE_CHARACTERS} characters")
         try:
-            text = None if line.isspace() else decoder.decode(line).text  # type: ignore[attr-defined]
-        except (msgspec.DecodeError, RecursionError) as error:
+            text = None if line.isspace() else _get_text(decoder.decode(line), text_field)
+        except (ValueError, RecursionError) as error:
             raise ValueError(
                 f"line {number} is not a JSON object with text_field={text_field!r}: {error}"
             ) from error
         yield _split_passages(io.StringIO(text, newline=None))
+
+
+def _get_text(row: object, text_field: str) -> str | None:
+    if not isinstance(row, dict):
+        raise ValueError("it is another JSON value; write one object per line")
+    if text_field not in row:
+        raise ValueError(f"it has only the keys {list(row)!r:.200}")
+    if not isinstance(text := row[text_field], str | None):
+        raise ValueError("that field does not hold a string")
+    try:
+        (text or "").encode()
+    except UnicodeEncodeError as error:
+        raise ValueError(f"that field is not UTF-8 text at character {error.start}") from error
+    return text
 
 
 def _read_parquet(path: Path, text_field: str) -> Iterator[Document]:

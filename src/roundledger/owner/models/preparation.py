@@ -18,7 +18,13 @@ from roundledger.owner.models.configuration import (
     build_tokenizer_configuration,
     parse_configuration,
 )
-from roundledger.owner.models.documents import list_data_files
+from roundledger.owner.models.data_files import (
+    check_file,
+    describe_files,
+    describe_skipped_files,
+    list_data_files,
+)
+from roundledger.owner.models.documents import refuse_lfs_pointer
 from roundledger.owner.models.sources import (
     check_tied_head,
     locate_files,
@@ -68,7 +74,7 @@ StripeSource = Callable[[int], NDArray[np.int32]]
 
 
 class ModelPreparation:
-    """Its constructor checks all that it can without tokenizing, which can take hours."""
+    """Its constructor and `check_data` check all that they can before the hours of tokenizing."""
 
     def __init__(
         self, run_directory: Path, model: ModelSettings, training: TrainingSettings
@@ -100,10 +106,16 @@ class ModelPreparation:
             self._tokenizer.check_delimiters()
         self._training = _add_model_settings(training, configuration.build_settings())
         self._shards = ShardSpec(url=model.dataset_url)
-        self._validation_paths = list_data_files(run_directory, model.validation_data)
-        held_out = {item.resolve() for item in self._validation_paths}
-        paths = list_data_files(run_directory, model.data)
-        self._training_paths = [item for item in paths if item.resolve() not in held_out]
+        self._text_field = model.text_field
+        validation = list_data_files(run_directory, model.validation_data)
+        held_out = {item.resolve() for item in validation.paths}
+        data = list_data_files(run_directory, model.data)
+        self._validation_paths = validation.paths
+        self._training_paths = [item for item in data.paths if item.resolve() not in held_out]
+        if not self._training_paths:
+            raise ConfigurationError("every file of model.data is in model.validation_data too")
+        skipped_paths = dict.fromkeys(data.skipped_paths + validation.skipped_paths)
+        self._skipped_paths = [item for item in skipped_paths if item.resolve() not in held_out]
 
         # The recipe but for its dataset.
         self.draft = draft = self._build_recipe(
@@ -116,6 +128,19 @@ class ModelPreparation:
 
     def select_weights(self, recipe: RecipeV2) -> StripeSource | None:
         return partial(read_stripe, self._weights_paths, recipe) if self._base_model else None
+
+    def check_data(self) -> list[str]:
+        """Read every data file, and return the lines that tell the owner what the run uses."""
+        lines: list[str] = []
+        for title, paths in (
+            ("Training data", self._training_paths),
+            ("Validation data", self._validation_paths),
+        ):
+            if paths:
+                lines += describe_files(
+                    title, [check_file(item, self._text_field) for item in paths]
+                )
+        return [*lines, *describe_skipped_files(self._skipped_paths)]
 
     def write_dataset(self, directory: Path) -> RecipeV2:
         tokenizer, token_bytes, training_tokens = self._tokenizer, self._dimensions.token_bytes, 0
@@ -179,6 +204,7 @@ class ModelPreparation:
     def _read_source_file(self, path: Path) -> bytes:
         """Transformers fails on a byte-order mark or malformed JSON, or ignores that file."""
         self.source_files[path] = read_file(path, MAX_MODEL_FILE_BYTES)
+        refuse_lfs_pointer(path)
         if not (data := self.source_files[path].removeprefix(codecs.BOM_UTF8)):
             raise ConfigurationError(f"{path} is empty")
         try:

@@ -12,12 +12,14 @@ from huggingface_hub import snapshot_download
 from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
+from roundledger.owner.models.documents import refuse_lfs_pointer
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import MAX_MODEL_FILE_BYTES, Recipe
 from roundledger.storage.local_files import read_file
 from roundledger.training.llama.model import MAX_WEIGHT
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 
+MAX_HUB_ERROR_CHARACTERS = 2000
 WEIGHTS_NAME = "model.safetensors"
 _INDEX_SUFFIX = ".index.json"
 _ADAPTER_NAME = "adapter_config.json"
@@ -39,10 +41,16 @@ def locate_files(
             snapshot_download(name.strip(), revision=revision, allow_patterns=list(patterns))
         )
     except Exception as error:  # The client lets the errors of its HTTP library through.
-        reason = str(error).partition("\n")[0]
         raise ConfigurationError(
-            f"{path} does not exist, and {name!r} cannot be downloaded from the Hub: {reason}"
+            f"{path} does not exist, and {name!r} cannot be downloaded from the Hub: "
+            f"{_describe_hub_error(error)}"
         ) from error
+
+
+def _describe_hub_error(error: Exception) -> str:
+    """The client gives the reason after the status line, or only in the error's cause."""
+    lines = f"{error}\n{error.__cause__ or ''}".splitlines()
+    return " ".join(dict.fromkeys(filter(None, lines)))[:MAX_HUB_ERROR_CHARACTERS]
 
 
 def locate_weights(
@@ -86,6 +94,7 @@ def _open_tensors(paths: Sequence[Path]) -> dict[str, Any]:
     slices = {}
     for path in paths:
         try:
+            refuse_lfs_pointer(path)
             file: Any = safe_open(path, "pt")
         except (OSError, SafetensorError) as error:
             raise ConfigurationError(f"cannot read the weights in {path}: {error}") from error

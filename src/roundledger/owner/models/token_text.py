@@ -7,13 +7,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import ArrayLike
 
-from roundledger.owner.models.documents import read_documents
-from roundledger.owner.models.tokenization import (
-    TOKENIZER_NAME,
-    iterate_steps,
-    load_tokenizer,
-    report_read_errors,
-)
+from roundledger.owner.models.documents import read_documents, report_read_errors
+from roundledger.owner.models.tokenization import TOKENIZER_NAME, iterate_steps, load_tokenizer
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import Dataset
 from roundledger.training.llama.dimensions import Dimensions

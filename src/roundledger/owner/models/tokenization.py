@@ -2,17 +2,15 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow
 from tokenizers import Tokenizer
 
 from roundledger.owner.models.configuration import LlamaConfiguration
-from roundledger.owner.models.documents import read_documents
+from roundledger.owner.models.documents import read_documents, report_read_errors
 from roundledger.protocol.errors import ConfigurationError
 
 TOKENIZER_NAME = "tokenizer.json"
@@ -38,16 +36,6 @@ def load_tokenizer(definition: bytes) -> Tokenizer:
     # The name of a special token in a document is ordinary text.
     tokenizer.encode_special_tokens = True
     return tokenizer
-
-
-@contextmanager
-def report_read_errors(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except UnicodeDecodeError as error:
-        raise ConfigurationError(f"{path} is not UTF-8 text: {error.reason}") from error
-    except (OSError, ValueError, pyarrow.ArrowException) as error:
-        raise ConfigurationError(f"cannot read {path}: {error}") from error
 
 
 def iterate_steps(node: Any) -> Iterator[dict[str, Any]]:
