@@ -5,7 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.protocol.api.reads import RoundReply, RoundsReply
+from roundledger.protocol.api.reads import CertificateReply, RoundReply, RoundsReply
+from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.manifest import AuditPolicy, PolicyV2
 from tests.aggregator.test_wrong_values import corrupt_next_message
 from tests.client.scenarios import create_cluster, wait_for_completion
 
@@ -38,6 +40,34 @@ def test_an_earlier_final_round_needs_two_replicas(reply_type):
             await ledger.fetch_round(1)
         assert await ledger.fetch_commit(1) == expected
         assert not cluster.network.message_editors
+
+    cluster.loop.run(run_scenario())
+
+
+def test_one_wrong_reexecuted_count_prunes_no_update():
+    audit = AuditPolicy(sample_ppm=1, screen_count=0, coverage_rounds=8)
+    cluster = create_cluster(policy_type=PolicyV2, start_host_count=4, last_round=3, audit=audit)
+    cluster.aggregator_settings = replace(cluster.aggregator_settings, retention_rounds=2)
+
+    def claim_full_reexecution(reply):
+        finalization = reply.certificate.finalization
+        assert finalization.reexecuted_count < finalization.contribution_count
+        finalization = replace(finalization, reexecuted_count=finalization.contribution_count)
+        return replace(reply, certificate=replace(reply.certificate, finalization=finalization))
+
+    async def run_scenario():
+        corrupt_next_message(cluster, CertificateReply, claim_full_reexecution)
+        cluster.start_nodes()
+        for index in range(4):
+            cluster.start_participant(index)
+        await wait_for_completion(cluster)
+        await asyncio.sleep(10)
+        assert not cluster.network.message_editors
+        commit = cluster.observer.final_rounds[0].commit
+        request = UpdatesRead(0, 1, commit.results[0].aggregate)
+        transport = cluster.network.create_transport("reader")
+        for name in cluster.run.manifest.list_group_names(0):
+            await transport.call(name, GET_UPDATES, request, timeout_ms=10_000)
 
     cluster.loop.run(run_scenario())
 

@@ -3,10 +3,13 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.harness.behaviors import Equivocate, FalsifyCommitment, RandomizeUpdate
+from roundledger.protocol.api.browsing import RoundSlotsReply
 from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import PolicyV2, Rederivation
 from roundledger.protocol.replies import UnavailableError
 from tests.aggregator.cluster import Cluster, run_simulated
@@ -22,9 +25,25 @@ from tests.simulation.test_group_loss import check_every_copy, wipe_aggregators
 HOST_COUNT = 2
 
 
-@pytest.mark.parametrize("is_final", [False, True])
-@pytest.mark.parametrize("stripe_count", [1, 2])
-def test_abandoned_commits_are_derived_again(stripe_count, is_final):
+def omit_slots_at_one_replica(cluster):
+    """The faulty replica is the first that lists a round's slots."""
+    source_names = []
+
+    def edit_message(source, target, endpoint, message_type, data):
+        if message_type is not RoundSlotsReply:
+            return data
+        source_names.append(source)
+        reply = decode(data, message_type)
+        return encode(replace(reply, slots=reply.slots[1:])) if source == source_names[0] else data
+
+    cluster.network.message_editors.append(edit_message)
+
+
+@pytest.mark.parametrize(
+    ("stripe_count", "is_final", "has_faulty_replica"),
+    [(1, False, False), (1, True, False), (2, False, False), (2, True, False), (1, True, True)],
+)
+def test_abandoned_commits_are_derived_again(stripe_count, is_final, has_faulty_replica):
     cluster = create_cluster(
         recipe=build_decoder_recipe(stripe_count),
         policy_type=PolicyV2,
@@ -46,6 +65,8 @@ def test_abandoned_commits_are_derived_again(stripe_count, is_final):
         await cluster.wait_for_state(
             lambda state: (state.final_round if is_final else state.head_round) > 4
         )
+        if has_faulty_replica:
+            omit_slots_at_one_replica(cluster)
         await wipe_aggregators(cluster, HOST_COUNT)
         async with asyncio.timeout(120):
             await wait_for_completion(cluster)

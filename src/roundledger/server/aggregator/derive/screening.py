@@ -10,9 +10,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-)
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.round_sums import RoundSums
@@ -123,11 +121,15 @@ class Screener:
             PeerGroup(context, index, first_stripe.settings.peer_timeout_ms)
             for index in range(first_stripe.recipe.stripe_count)
         ]
+        self._recipe = first_stripe.recipe
         self._rank = self._groups[0].get_rank(0)
         self._bytes_per_update = first_stripe.payload_bytes * first_stripe.held_stripe_count
-        # Both by seal index.
+        # By seal index.
         self._due_times: dict[int, float] = {}
-        self._gathered: LruCache[int, list[StripeStatistics]] = LruCache(MAX_CACHED_ROUNDS)
+        # By seal index and stripe index.
+        self._gathered: LruCache[tuple[int, int], StripeStatistics] = LruCache(
+            MAX_CACHED_ROUNDS * len(self._groups)
+        )
 
     async def reconcile(self) -> None:
         loop = asyncio.get_running_loop()
@@ -190,23 +192,46 @@ class Screener:
             )
 
     async def _gather_statistics(self, commit: CommittedRound) -> list[StripeStatistics]:
-        if cached := self._gathered.get(commit.seal_index):
-            return cached
-        fetches = [self._fetch_statistics(index, commit) for index in range(len(self._groups))]
-        return self._gathered.put(commit.seal_index, await run_concurrently(fetches))
+        host_indexes = await self._list_hosts(commit)
+        return await run_concurrently(
+            self._fetch_statistics(index, commit, host_indexes)
+            for index in range(len(self._groups))
+        )
+
+    async def _list_hosts(self, commit: CommittedRound) -> tuple[int, ...]:
+        """Prefer the roster to the headers, from which this node's own statistics take them."""
+        if round_ := self._ledger.state.rounds.get(commit.round_number):
+            return tuple(sorted(round_.host_indexes))
+        content = await self._ledger.fetch_round(commit.round_number)
+        return tuple(header.body.slot.host_index for header in content.headers)
 
     async def _fetch_statistics(
-        self, stripe_index: int, commit: CommittedRound
+        self, stripe_index: int, commit: CommittedRound, host_indexes: tuple[int, ...]
     ) -> StripeStatistics:
+        """Return statistics of exactly `host_indexes`. A member or the cache may have others."""
+        key = commit.seal_index, stripe_index
+        expected = host_indexes, len(self._recipe.get_stripe_range(stripe_index))
+
+        def matches_round(statistics: StripeStatistics) -> bool:
+            return (statistics.host_indexes, statistics.parameter_count) == expected
+
+        if (cached := self._gathered.get(key)) and matches_round(cached):
+            return cached
         group, work_ms = self._groups[stripe_index], self._estimate_work_ms(commit)
         request = StatisticsRequest(
             stripe_index, commit.round_number, commit.seal_index, commit.commit_index
         )
 
-        async def ask_member(name: str) -> StatisticsReply:
+        async def ask_member(name: str) -> StripeStatistics:
             if name == group.own_name:
-                return await self._get_local_statistics(request)
-            return await group.call(name, GET_STATISTICS, request, work_ms=work_ms)
+                reply = await self._get_local_statistics(request)
+            else:
+                reply = await group.call(name, GET_STATISTICS, request, work_ms=work_ms)
+            if not matches_round(reply.statistics):
+                raise UnavailableError(
+                    f"host_indexes or parameter_count do not match round {commit.round_number}"
+                )
+            return reply.statistics
 
         members = group.rotate_members(commit.round_number)
-        return (await group.try_members(members, ask_member)).statistics
+        return self._gathered.put(key, await group.try_members(members, ask_member))

@@ -127,8 +127,8 @@ class StateTransfer:
             number = (
                 await peers.call(name, PIN_FINAL_STATE, request, work_ms=work_ms)
             ).round_number
-            if number > store.ledger.state.final_round:
-                raise UnavailableError(f"round {number} is not final here yet")
+            if not min_round <= number <= store.ledger.state.final_round:
+                raise UnavailableError(f"round {number} precedes {min_round=} or is not final here")
             commit = await store.load_commit(number)
             try:
                 return HeldState(commit, await self._download_state(name, commit))

@@ -1,8 +1,9 @@
 """Finds equivocation: two different headers that one executor signed for one slot.
 
-The ledger holds the accepted headers. The detector keeps all others, durably, and compares each
-with the ledger. It also forwards each to a majority of stripe 0's group. Two majorities overlap,
-so two headers meet even if they went to different nodes and neither was ever accepted.
+The ledger holds the accepted and the struck headers. The detector keeps all others, durably, and
+compares each with the ledger. It also forwards each to a majority of stripe 0's group. Two
+majorities overlap, so two headers meet even if they went to different nodes and neither was ever
+accepted.
 """
 
 import asyncio
@@ -26,7 +27,7 @@ from roundledger.protocol.entries import Accept, RecordEquivocation, SuspectEqui
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
-from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.ledger_view import LedgerView, RoundContent
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.header_log import HeaderLog, KeptHeader
@@ -39,6 +40,12 @@ MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
 # During an outage of the peers, the unsettled headers' signatures are verified at most this often.
 VERIFICATION_INTERVAL_MS = 5_000
+
+
+def _list_host_headers(content: RoundContent, slot: Slot) -> list[SignedHeader]:
+    """Return the accepted and the struck headers of `slot.host_index` in a final round."""
+    headers = filter(None, (content.find_header(slot.host_index), *content.struck_headers))
+    return [item for item in headers if item.body.slot.host_index == slot.host_index]
 
 
 class EquivocationDetector:
@@ -181,8 +188,8 @@ class EquivocationDetector:
 
     def _compare_with_state(self, header: Header) -> None:
         round_ = self._ledger.state.rounds.get(header.slot.round_number)
-        if round_ and (filled := round_.contributions.get(header.slot.host_index)):
-            self._compare_header(filled.signed_header)
+        for record in round_.list_records(header.slot.host_index) if round_ else ():
+            self._compare_header(record.signed_header)
 
     def _list_kept_headers(self) -> list[KeptHeader]:
         # A header of a non-final round has to be compared again after a restart.
@@ -231,7 +238,10 @@ class EquivocationDetector:
         if header.slot.round_number > ledger.state.final_round or not uses_suspicions(ledger.state):
             return build_equivocation_command(ledger.state, proof)
         content = await ledger.fetch_round(header.slot.round_number)
-        is_held = content.judge_header(header) in (Admission.ACCEPTED, Admission.EQUIVOCATION)
+        is_held = any(
+            (item.body.slot, item.body.executor_index) == (header.slot, header.executor_index)
+            for item in _list_host_headers(content, header.slot)
+        )
         return build_equivocation_command(ledger.state, proof, is_held, content.base_digest)
 
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
@@ -294,11 +304,12 @@ class EquivocationDetector:
         self._compare_with_state(header)
         if slot.round_number <= self._ledger.state.final_round:
             content = await self._ledger.fetch_round(slot.round_number)
-            if accepted := content.find_header(slot.host_index):
-                self._compare_header(accepted)
-                if accepted.body == header:
-                    self._headers.get(header.executor_index, {}).pop(slot, None)
-                    return False
+            held = _list_host_headers(content, slot)
+            for item in held:
+                self._compare_header(item)
+            if any(item.body == header for item in held):
+                self._headers.get(header.executor_index, {}).pop(slot, None)
+                return False
         return True
 
     async def _forward_headers(self, headers: Sequence[SignedHeader]) -> bool:

@@ -8,8 +8,9 @@ import asyncio
 import logging
 from contextlib import suppress
 from itertools import compress
+from typing import NamedTuple
 
-from roundledger.protocol.api.browsing import LIST_ROUND_SLOTS, RoundSlotsRead
+from roundledger.protocol.api.browsing import LIST_ROUND_SLOTS, RoundSlotsRead, RoundSlotsReply
 from roundledger.protocol.api.reads import GET_ROUND, RoundRead, RoundReply
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -34,6 +35,25 @@ SLOT_PAGE_COUNT = 500
 
 class _IrreproducibleError(Exception):
     """The commit summed a lost fake or an update that the ledger has dropped."""
+
+
+class _RoundRecords(NamedTuple):
+    """Two replicas must agree on these, because a wrong value could declare a part lost."""
+
+    epoch: int
+    commit: CommittedRound | None
+    headers: tuple[SignedHeader, ...]
+    struck: tuple[StruckContribution, ...]
+
+
+def _extract_records(reply: RoundReply) -> _RoundRecords:
+    return _RoundRecords(reply.position.epoch, reply.summary.commit, reply.headers, reply.struck)
+
+
+def _extract_accept_indexes(page: RoundSlotsReply) -> tuple[int, int, dict[int, int]]:
+    """Return the epoch, the round's slot count, and the page's `accept_index` by host index."""
+    accept_indexes: dict[int, int] = {item.host_index: item.accept_index for item in page.slots}
+    return page.position.epoch, page.total_count, accept_indexes
 
 
 class AbandonedCommitRepairer:
@@ -70,9 +90,9 @@ class AbandonedCommitRepairer:
                 await self._repair_delta(commit)
             self._store.rounds_with_lost_parts.discard(number)
 
-    async def _fetch_round(self, number: int) -> RoundReply:
+    async def _fetch_round(self, number: int) -> _RoundRecords:
         request = RoundRead(RoundNumber(number), min_log_index=self._ledger.state.log_index)
-        return await self._ledger.call_replica(GET_ROUND, request)
+        return await self._ledger.read_confirmed(GET_ROUND, request, _extract_records)
 
     def _abandon_part(self, round_number: int, digest: Digest) -> None:
         logger.error("nothing reproduces lost object %s of round %d", digest.hex(), round_number)
@@ -163,9 +183,9 @@ class AbandonedCommitRepairer:
             _, payload = parse_record(await store.read_struck(number, digest))
             await asyncio.to_thread(stripe_sum.add_payloads, [payload])
         is_kept = [header.body.slot.host_index in kept_hosts for header in reply.headers]
-        if reply.summary.commit:
+        if reply.commit:
             async for indexes, payloads in store.iterate_payloads(
-                stripe.extract_commit(reply.summary.commit)
+                stripe.extract_commit(reply.commit)
             ):
                 batch = list(compress(payloads, map(is_kept.__getitem__, indexes)))
                 await asyncio.to_thread(stripe_sum.add_payloads, batch)
@@ -177,7 +197,7 @@ class AbandonedCommitRepairer:
                 )
         return stripe_sum
 
-    async def _list_kept_hosts(self, commit: CommittedRound, reply: RoundReply) -> set[int]:
+    async def _list_kept_hosts(self, commit: CommittedRound, reply: _RoundRecords) -> set[int]:
         """Return the hosts whose present contributions were accepted before `commit` was sealed."""
         hosts: set[int] = set()
         for offset in range(0, len(reply.headers), SLOT_PAGE_COUNT):
@@ -185,15 +205,14 @@ class AbandonedCommitRepairer:
                 commit.round_number,
                 offset=offset,
                 max_count=SLOT_PAGE_COUNT,
-                min_log_index=reply.position.log_index,
+                min_log_index=self._ledger.state.log_index,
             )
-            page = await self._ledger.call_replica(LIST_ROUND_SLOTS, request)
-            if (page.position.epoch, page.total_count) != (
-                reply.position.epoch,
-                len(reply.headers),
-            ):
+            epoch, slot_count, accept_indexes = await self._ledger.read_confirmed(
+                LIST_ROUND_SLOTS, request, _extract_accept_indexes
+            )
+            if (epoch, slot_count) != (reply.epoch, len(reply.headers)):
                 raise UnavailableError(f"round {commit.round_number} changed while it was read")
             hosts.update(
-                item.host_index for item in page.slots if item.accept_index < commit.seal_index
+                host for host, index in accept_indexes.items() if index < commit.seal_index
             )
         return hosts

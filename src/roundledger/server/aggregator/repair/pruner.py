@@ -67,8 +67,10 @@ class Pruner:
             return False
         # Unlike a summary, a certificate never counts a pass that a conviction has voided.
         request = CertificateRead(number, min_log_index=ledger.state.log_index)
-        certificate = (await ledger.call_replica(GET_CERTIFICATE, request)).certificate
-        return certificate.finalization.reexecuted_count == commit.update_count
+        reexecuted_count = await ledger.read_confirmed(
+            GET_CERTIFICATE, request, lambda reply: reply.certificate.finalization.reexecuted_count
+        )
+        return reexecuted_count == commit.update_count
 
     async def _prune_round(self, index: FinalIndex) -> bool:
         """Return False if the round is held now. The archiver deletes the archive's blocks."""
