@@ -43,7 +43,7 @@ class RunningCluster:
 
     def post_body(self, endpoint, body, headers=None):
         response = self.send_request(
-            endpoint.route.role, "POST", endpoint.route.path, headers, body
+            endpoint.route.role or "referee", "POST", endpoint.route.path, headers, body
         )
         self.check_response(endpoint, response)
         return json.loads(response.body)

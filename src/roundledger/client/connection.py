@@ -8,7 +8,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
@@ -75,7 +75,7 @@ async def connect_run(
         try:
             source_name, reply = await session.select_replica(
                 GET_RUN,
-                Empty(),
+                Read(),
                 refusal_types=(NotFoundError, WrongNodeError),
                 refusal_count=len(urls),
             )

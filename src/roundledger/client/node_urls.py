@@ -56,10 +56,11 @@ class UrlFollower:
     async def run(self) -> NoReturn:
         run = self._resources.run
         names = run.manifest.list_replica_names()
-        session = Session(
-            self._transport, names, Random(), retry_timeout_ms=MIN_REFRESH_INTERVAL_MS
-        )
         while True:
+            # A new one each time, because a restored ledger never reaches an earlier position.
+            session = Session(
+                self._transport, names, Random(), retry_timeout_ms=MIN_REFRESH_INTERVAL_MS
+            )
             await asyncio.to_thread(self._save_urls)
             await asyncio.sleep(MIN_REFRESH_INTERVAL_MS / 2000)
             await wait_for_event(self.refresh_requested, MAX_REFRESH_INTERVAL_MS)

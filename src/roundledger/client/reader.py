@@ -6,7 +6,7 @@ from typing import TypeVar, cast
 
 from roundledger.client.session import Session
 from roundledger.protocol.api import reads
-from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS, Takedowns
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -44,7 +44,7 @@ class Reader:
 
     async def fetch_run(self, owner_key: PublicKey) -> tuple[Run, dict[str, str]]:
         """Return the run, verified against `owner_key`, and the URL of each node by name."""
-        reply = await self.session.call_replica(reads.GET_RUN, Empty())
+        reply = await self.session.call_replica(reads.GET_RUN, Read())
         return verify_manifest(reply.manifest, owner_key), reply.node_urls
 
     async def fetch_status(self) -> reads.Status:

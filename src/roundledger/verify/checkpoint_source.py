@@ -9,7 +9,7 @@ from msgspec import Meta
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.tls import select_valid_urls
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.manifest import MAX_REPLICA_COUNT
@@ -35,7 +35,7 @@ async def fetch_source(
         return None
     urls, exclusion_count = dict[str, str](), 0
     with suppress(RequestError):
-        urls = select_valid_urls((await session.call_replica(GET_RUN, Empty())).node_urls)
+        urls = select_valid_urls((await session.call_replica(GET_RUN, Read())).node_urls)
         if certificate.attestation:  # A mirror would only time out.
             exclusion_count = len((await Reader(session).fetch_takedowns()).exclusions)
     names = certificate.run.manifest.list_replica_names()

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 
-from roundledger.protocol.api.common import Empty, Read, Reply
+from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.contributions import SignedHeader
@@ -220,7 +220,7 @@ def build_read_route(path: str) -> Route:
 
 GET_RUN = Endpoint(
     "get_run",
-    Empty,
+    Read,
     RunReply,
     "The signed manifest and node addresses.",
     build_read_route("/v1/run"),

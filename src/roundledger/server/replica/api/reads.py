@@ -15,7 +15,7 @@ from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.certification import list_voided_contributions, list_withdrawals
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
-from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -58,8 +58,8 @@ class ReadService:
             CACHED_LIST_COUNT
         )
 
-    async def get_run(self, _: Empty) -> reads.RunReply:
-        await self._applier.prepare_read(Read())
+    async def get_run(self, request: Read) -> reads.RunReply:
+        await self._applier.prepare_read(request)
         context = self._context
         return reads.RunReply(self._state.position, context.run.signed_manifest, context.node_urls)
 
