@@ -54,7 +54,10 @@ def check_continued_run(tmp_path, key):
         url = cluster["node_urls"]["replica-0"]
         run_json("export", export, "--url", url, "--owner-key", owner_key)
         model, child_key = tmp_path / "continued-model", ("--owner-key", owner_key)
-        fetched = run_json("fetch", url, *child_key, "--output", model)
+        refusal = run_command("fetch", url, *child_key, "--output", model)
+        assert refusal.returncode == 5 and "--skip-ancestors" in refusal.stderr
+        assert not model.exists()
+        fetched = run_json("fetch", url, *child_key, "--output", model, "--skip-ancestors")
         assert fetched["checks_not_run"] == ["ancestors"]
         verify = ("verify", model, *child_key, "--url", url)
         result = run_command(*verify)

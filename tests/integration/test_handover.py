@@ -18,6 +18,7 @@ from roundledger.verify.export_directory import open_export
 from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
 from tests.support.commands import (
     list_orders,
+    run_command,
     run_failing,
     run_json,
     start_cluster,
@@ -57,6 +58,18 @@ async def claim_with_another_key(owner):
         await session.call_replica(CLAIM_INVITE, ClaimRequest(claim))
 
 
+def check_ended_run(old, new, url, key):
+    """Each command that describes a checkpoint of the old run names the successor."""
+    successor_url = Owner(new).directory.read_urls().urls["replica-0"]
+    status, model = run_json("status", old), old.parent / "last"
+    assert status["successor_urls"] == [successor_url]
+    fetch = "fetch", url, *key, "--output", model
+    assert successor_url in run_command(*fetch, "--round", status["final_round"]).stdout
+    assert successor_url in (model / "README.md").read_text()
+    for options in [(), ("--url", url)]:
+        assert run_json("verify", model, *key, *options)["successor_urls"] == [successor_url]
+
+
 def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
     shutil.unpack_archive(RELEASES_DIRECTORY / "0.1.0-interrupted.tar.xz", tmp_path)
     old, new = tmp_path / "run", tmp_path / "next"
@@ -81,6 +94,7 @@ def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
         )
         with start_command(tmp_path / "volunteer.log", *join) as volunteer:
             assert run_json("hand-over", old, new)["owner_key"] == key[1]
+            check_ended_run(old, new, urls[0], key)
             with start_command(tmp_path / "up.log", "up", new, "--json") as new_cluster:
                 new_cluster.stdout.readline()
                 wait_for_status(new, lambda status: status["is_run_complete"])
@@ -91,6 +105,9 @@ def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
                 url = Owner(new).directory.read_urls().urls["replica-0"]
                 run_json("export", tmp_path / "next-export", "--url", url, *key)
                 run_json("fetch", url, *key, "--fully-verified", "--output", tmp_path / "model")
+                latest = run_json("fetch", urls[0], *key, "--output", tmp_path / "latest")
+                assert latest["run_id"] == Owner(new).run.run_id.hex()
+                assert "has a successor at" in latest["notices"][0]
                 (parent,) = run_json("verify", tmp_path / "model", *key, "--url", url)[
                     "ancestors"
                 ].values()

@@ -299,3 +299,11 @@ def test_directory_with_another_file_is_refused(finished_run, checkpoint_path, t
     with pytest.raises(VerificationError, match=f"did not certify .*{name}"):
         verify_file(tmp_path, finished_run.owner_key)
     assert "weights" in verify_file(tmp_path / FILE_NAMES[-1], finished_run.owner_key).checks_run
+
+
+def test_weights_file_alone_lists_the_other_files_as_not_checked(finished_run, tmp_path):
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(1))
+    assert "roundledger verify . " in (tmp_path / "README.md").read_text()
+    assert "companion_files" in verify_file(tmp_path, finished_run.owner_key).checks_run
+    findings = verify_file(tmp_path / "model.safetensors", finished_run.owner_key)
+    assert "companion_files" in findings.checks_not_run

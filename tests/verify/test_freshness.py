@@ -38,7 +38,7 @@ def test_replayed_attestation_is_refused(finished_run, early):
     replies = {}
 
     def replay_reply(endpoint, request, reply):
-        return replies.setdefault(endpoint, reply)
+        return replies.setdefault(endpoint, reply) if endpoint is GET_ATTESTATION else reply
 
     assert finished_run.query_mirror(replay_reply, refresh_known, early).attestation
     with pytest.raises(UnavailableError, match="replayed the attestation"):
@@ -64,7 +64,7 @@ def test_edited_attestation_is_refused(finished_run, early, expected):
         finished_run.query_mirror(edit_reply, refresh_known, early)
 
 
-def test_fetch_finds_the_advisory_or_lists_the_check_as_not_run(finished_run, early, tmp_path):
+def test_fetch_finds_the_advisory_or_fails_unless_it_may_skip(finished_run, early, tmp_path):
     stale_endpoints = {GET_CERTIFICATE}
 
     def edit_reply(endpoint, request, reply):
@@ -74,7 +74,10 @@ def test_fetch_finds_the_advisory_or_lists_the_check_as_not_run(finished_run, ea
     with pytest.raises(CheckpointRefusedError, match="has an advisory"):
         finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
     stale_endpoints.add(GET_ATTESTATION)
-    fetched = finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
+    with pytest.raises(UnavailableError, match="--skip-freshness"):
+        finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
+    selection = Selection(skip_freshness=True)
+    fetched = finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, selection)
     assert fetched.checks_not_run == ("newer_advisories",)
     assert verify_file(tmp_path, finished_run.owner_key).certificate.attestation is None
     fetched = finished_run.query_cluster(fetch_checkpoint, tmp_path / "current", Selection(1))

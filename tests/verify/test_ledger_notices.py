@@ -12,7 +12,7 @@ from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.verify.certificates import verify_certificate
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
 from roundledger.verify.export import export_run
@@ -45,7 +45,10 @@ def test_old_reply_is_not_taken_for_the_latest_round(finished_run, tmp_path, can
             raise NotFoundError("a mirror")
         return replace(reply, certificate=old) if endpoint is GET_CERTIFICATE else reply
 
-    selection = Selection(allow_advisory=True)
+    if not can_sign:
+        with pytest.raises(UnavailableError, match="--skip-freshness"):
+            finished_run.query_mirror(repeat_certificate, fetch_checkpoint, tmp_path, Selection())
+    selection = Selection(allow_advisory=True, skip_freshness=not can_sign)
     fetched = finished_run.query_mirror(repeat_certificate, fetch_checkpoint, tmp_path, selection)
     exported = finished_run.query_mirror(repeat_certificate, export_run, tmp_path / "export")
     expected = (ROUND_COUNT, ()) if can_sign else (1, ("latest_round",))
@@ -81,24 +84,26 @@ def test_fork_that_differs_only_in_other_entries_is_found(finished_run, tmp_path
         finished_run.query_cluster(lambda session, _: refresh_certificate(session, fork))
 
 
-@pytest.mark.parametrize("fault", [None, "absent", "replayed"])
-def test_advisory_is_shown_whether_or_not_a_notice_is_signed(finished_run, fault):
+@pytest.mark.parametrize("fault", ["absent", "replayed"])
+def test_online_check_fails_without_a_current_notice(finished_run, fault):
     early, replies = open_export(finished_run.early_export, None).read_certificate(), {}
     offline = verify_evidence(CertificateEvidence(early.certificate), finished_run.owner_key)
 
     def edit_reply(endpoint, request, reply):
-        if endpoint.name != "get_ledger_notice" or not fault:
+        if endpoint.name != "get_ledger_notice":
             return reply
         if fault == "absent":
-            raise NotFoundError("release 0.2.0 has no such route")
+            raise NotFoundError("a mirror has no such route")
         return replies.setdefault(endpoint, reply)
 
-    for _ in range(2):
-        online = finished_run.query_mirror(
-            edit_reply, lambda session, _: refresh_findings(session, offline)
-        )
-    assert online.has_advisory
-    assert ({"ledger", "replica_keys"} <= set(online.checks_not_run)) == bool(fault)
+    def refresh(session, _):
+        return refresh_findings(session, offline)
+
+    online = finished_run.query_cluster(refresh)
+    assert online.has_advisory and {"ledger", "replica_keys"} <= set(online.checks_run)
+    with pytest.raises(UnavailableError, match="position of its ledger"):
+        for _ in range(2):
+            finished_run.query_mirror(edit_reply, refresh)
 
 
 async def replace_key(cluster, session, index):

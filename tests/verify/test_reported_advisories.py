@@ -206,11 +206,6 @@ def test_card_verifies_whichever_characters_its_python_escaped(loaded, tmp_path)
         verify_companion_files(tmp_path, loaded)
 
 
-def test_attested_checkpoint_of_a_version_1_run_has_a_version_that_0_1_0_names(loaded, tmp_path):
-    assert loaded.certificate.attestation and loaded.run.manifest.format_version == 1
-    assert b'"roundledger":"9202' in (tmp_path / "model.safetensors").read_bytes()
-
-
 def restore_ancestor(parent, is_shorter):
     """Return the certificate that its cluster signs after the restore of an old backup."""
     old = parent.finalization

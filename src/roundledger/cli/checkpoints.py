@@ -45,25 +45,45 @@ def download_checkpoint(
     ] = False,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
+    skip_ancestors: Annotated[
+        bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
+    ] = False,
+    skip_freshness: Annotated[
+        bool,
+        typer.Option("--skip-freshness", help="Accept a certificate that may be outdated."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Download a checkpoint as safetensors, with its certificate and a model card."""
+    """Download a checkpoint as safetensors, with its certificate and a model card.
+
+    Without --round, it follows each hand-over to the latest run.
+    """
     from roundledger.verify.fetch import Selection, fetch_checkpoint
     from roundledger.verify.findings import CHECK_DESCRIPTIONS
     from roundledger.verify.model_card import (
         NON_FINAL_WARNING,
         describe_ancestry,
         describe_audits,
+        describe_handover,
         describe_losses,
     )
 
     ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=allow_advisory)
-    selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified, ancestors)
+    selection = Selection(
+        round_number,
+        allow_non_final,
+        allow_advisory,
+        fully_verified,
+        ancestors,
+        skip_ancestors,
+        skip_freshness,
+    )
     fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
     finalization = loaded.certificate.finalization if loaded.certificate else None
     attestation = loaded.certificate.attestation if loaded.certificate else None
+    handover = loaded.certificate.handover if loaded.certificate else None
     report = {
         "directory": str(output),
         "run_id": loaded.run.run_id,
@@ -74,6 +94,7 @@ def download_checkpoint(
         "best_loss": attestation and attestation.body.best_loss,
         "notices": loaded.notices,
         "ancestors": loaded.ancestry.get_finalizations(),
+        "successor_urls": handover.replica_urls if handover else (),
         "checks_not_run": loaded.checks_not_run,
         **({"error": str(loaded.ancestry.fork)} if loaded.ancestry.fork else {}),
     }
@@ -85,6 +106,7 @@ def download_checkpoint(
         *loaded.notices,
         *describe_losses(loaded.certificate),
         *describe_ancestry(loaded.ancestry),
+        *describe_handover(loaded.certificate),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,
     )

@@ -77,9 +77,15 @@ def check_file(
 def _print_findings(
     findings: Findings, fields: Mapping[str, object], lines: Sequence[str], as_json: bool
 ) -> None:
-    from roundledger.verify.model_card import describe_ancestry, describe_audits, describe_losses
+    from roundledger.verify.model_card import (
+        describe_ancestry,
+        describe_audits,
+        describe_handover,
+        describe_losses,
+    )
 
     finalization = findings.certificate.finalization if findings.certificate else None
+    handover = findings.certificate.handover if findings.certificate else None
     report = {
         "kind": findings.kind,
         "run_id": findings.run.run_id,
@@ -87,6 +93,7 @@ def _print_findings(
         "checks_not_run": findings.checks_not_run,
         "finalization": finalization,
         "ancestors": findings.ancestry.get_finalizations(),
+        "successor_urls": handover.replica_urls if handover else (),
         **fields,
     }
     print_report(
@@ -96,6 +103,7 @@ def _print_findings(
         *(describe_audits(finalization) if finalization else ()),
         *describe_losses(findings.certificate),
         *describe_ancestry(findings.ancestry),
+        *describe_handover(findings.certificate),
         *lines,
         as_json=as_json,
     )
@@ -122,11 +130,10 @@ def _ask_ancestors(
 
     ancestry = asyncio.run(fetch_ancestry(findings.run.manifest, sources, findings.ancestry))
     findings = findings.add_ancestry(ancestry)
-    if link := findings.ancestry.unchecked:
-        return findings, RoundledgerError(
-            f"no replica of ancestor run {link.run_id.hex()} answered; pass --ancestor-url, or "
-            "--skip-ancestors if its servers are gone"
-        )
+    try:
+        ancestry.require_checked()
+    except RoundledgerError as error:
+        return findings, error
     return findings, None
 
 

@@ -17,7 +17,14 @@ from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.protocol.orders import Order, Withdraw
-from roundledger.protocol.signatures import PublicKey, Signature, Signed, Statement, StatementT
+from roundledger.protocol.signatures import (
+    NamedStatement,
+    PublicKey,
+    Signature,
+    Signed,
+    Statement,
+    StatementT,
+)
 
 NONCE_BYTES = 16
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
@@ -96,19 +103,22 @@ class Attestation(Statement, frozen=True):
     best_loss: RoundLoss | None
 
 
-class LedgerNotice(Statement, frozen=True):
+class LedgerNotice(NamedStatement, frozen=True, kw_only=True):
     """One position of a ledger that was current after a reader had chosen `nonce`."""
 
     DOMAIN = "ledger-notice"
 
-    nonce: Nonce
-    requested_index: Unsigned | None
-    # That of the requested entry, or of the last committed one if the ledger ends before it.
-    link: ChainLink
-    # The latest final round at `link`, and how many of `key_replacements` precede it.
+    # The latest final round at `link`.
     final_round: Unsigned
+    # The order that names the successor, if the run is complete now.
+    handover: Signed[Order] | None = None
+    # How many of `key_replacements` precede `link`.
     key_replacement_count: Unsigned
     key_replacements: tuple[Signed[Order], ...]
+    # That of the requested entry, or of the last committed one if the ledger ends before it.
+    link: ChainLink
+    nonce: Nonce
+    requested_index: Unsigned | None = None
 
 
 class ConvictionNotice(Statement, frozen=True):

@@ -60,6 +60,14 @@ class Ancestry:
     def list_unanswered_checks(self) -> tuple[str, ...]:
         return ("ancestors",) if self.unchecked else ()
 
+    def require_checked(self) -> None:
+        """Raise `UnavailableError` if an ancestor can have an advisory that nothing here shows."""
+        if self.unchecked and not self.fork:
+            raise UnavailableError(
+                f"no replica of ancestor run {self.unchecked.run_id.hex()} answered, so it may "
+                "have an advisory; pass --ancestor-url, or --skip-ancestors if its servers are gone"
+            )
+
     def select_newer(self, other: "Ancestry") -> "Ancestry":
         """Combine what two files say about the ancestors of one run."""
         certificates = (

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from typing import cast
 
 from roundledger.protocol.certificates import (
     Attestation,
@@ -15,7 +16,7 @@ from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
-from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.orders import HandOver, Order, ReplaceReplicaKey
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import (
     PublicKey,
@@ -33,12 +34,16 @@ class VerifiedCertificate:
     attestation: Cosigned[Attestation] | None = field(default=None, compare=False)
     # The latest final round was requested, and no majority of the replicas signed which that is.
     may_be_superseded: bool = field(default=False, compare=False)
-    # It refreshes another certificate, and a majority signed that their ledger contains that one's.
-    extends_known: bool = field(default=False, compare=False)
+    # The owner's verified `HandOver` order, if the run is known to have ended with one.
+    handover_order: Signed[Order] | None = field(default=None, compare=False)
 
     @property
     def finalization(self) -> Finalization:
         return self.certificate.finalization
+
+    @property
+    def handover(self) -> HandOver | None:
+        return cast(HandOver, self.handover_order.body.action) if self.handover_order else None
 
     @property
     def has_advisory(self) -> bool:
@@ -110,6 +115,19 @@ def verify_attestation(
         raise VerificationError("the attestation is that of another certificate")
     verify_cosignatures(certificate.run, attestation, certificate.finalization.key_replacements)
     return replace(certificate, attestation=attestation)
+
+
+def verify_handover(
+    certificate: VerifiedCertificate, signed_order: Signed[Order] | None
+) -> VerifiedCertificate:
+    """Return `certificate` with `signed_order`, which must be the owner's hand-over of its run."""
+    if signed_order is None:
+        return certificate
+    run = certificate.run
+    order = verify_signature(run.run_id, signed_order, run.manifest.owner_key)
+    if not isinstance(order.action, HandOver):
+        raise VerificationError(f"order {order.sequence_number} is not a hand-over")
+    return replace(certificate, handover_order=signed_order)
 
 
 def check_succession(held: Finalization, current: Finalization) -> None:

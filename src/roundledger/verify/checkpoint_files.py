@@ -17,15 +17,16 @@ from safetensors.numpy import save_file
 
 from roundledger.protocol.certificates import Attestation, Certificate, Cosigned
 from roundledger.protocol.checkpoints import Checkpoint
-from roundledger.protocol.encoding import Record, decode_canonical, encode
+from roundledger.protocol.encoding import NamedRecord, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.identifiers import (
     PositiveRoundField,
     RoundNumber,
 )
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.orders import Order
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.signatures import PublicKey, parse_public_key
+from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key
 from roundledger.protocol.versions import FormatVersionError, check_encoded_version
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import replace_file
@@ -39,6 +40,7 @@ from roundledger.verify.certificates import (
     VerifiedCertificate,
     verify_attestation,
     verify_certificate,
+    verify_handover,
 )
 from roundledger.verify.proof_files import CertificateEvidence
 from roundledger.verify.reporting import label_errors, require_regular_file
@@ -67,14 +69,27 @@ _Source = CertificateEvidence | _AttestedCertificate | _NonFinalClaim
 
 
 class _Descendant(Record, frozen=True, tag="descendant"):
+    """Version 2 only."""
+
     source: _Source
     # As in `Ancestry`.
     ancestors: tuple[Certificate, ...]
 
 
+class _Provenance(NamedRecord, frozen=True, kw_only=True):
+    # As in `Ancestry`.
+    ancestors: tuple[Certificate, ...] = ()
+    handover: Signed[Order] | None = None
+    source: _Source
+
+
+class _NamedSource(Record, frozen=True, tag="provenance"):
+    provenance: _Provenance
+
+
 class CheckpointMetadata(Record, frozen=True):
-    format_version: Literal[1, 2]
-    source: _Source | _Descendant
+    format_version: Literal[1, 2, 3]
+    source: _Source | _Descendant | _NamedSource
 
 
 @dataclass(frozen=True)
@@ -126,13 +141,10 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
 
 
 def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
-    """Use version 2 if an earlier release reads the manifest but would call the rest malformed."""
-    source = _build_source(loaded)
-    if ancestors := tuple(item.certificate for item in loaded.ancestry.certificates):
-        return CheckpointMetadata(2, _Descendant(source, ancestors))
-    if isinstance(source, _AttestedCertificate) and loaded.run.manifest.format_version == 1:
-        return CheckpointMetadata(2, source)
-    return CheckpointMetadata(1, source)
+    ancestors = tuple(item.certificate for item in loaded.ancestry.certificates)
+    handover = loaded.certificate.handover_order if loaded.certificate else None
+    provenance = _Provenance(ancestors=ancestors, handover=handover, source=_build_source(loaded))
+    return CheckpointMetadata(3, _NamedSource(provenance))
 
 
 def _build_source(loaded: LoadedCheckpoint) -> _Source:
@@ -179,14 +191,14 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
     except (KeyError, ValueError) as error:
         raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
     check_encoded_version("the checkpoint", metadata, CheckpointMetadata)
-    source = decode_canonical(metadata, CheckpointMetadata).source
-    ancestors = source.ancestors if isinstance(source, _Descendant) else ()
-    source = source.source if isinstance(source, _Descendant) else source
+    provenance = _read_provenance(decode_canonical(metadata, CheckpointMetadata))
+    source = provenance.source
     if not isinstance(source, _NonFinalClaim):
         owner_key = owner_key or source.certificate.manifest.body.owner_key
         certificate = verify_certificate(source.certificate, owner_key)
         if isinstance(source, _AttestedCertificate):
             certificate = verify_attestation(certificate, source.attestation)
+        certificate = verify_handover(certificate, provenance.handover)
         run, finalization = certificate.run, certificate.finalization
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
     else:
@@ -195,8 +207,17 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
     weights = _read_weights(file, run.manifest.recipe)
     if weights.stripe_digests != checkpoint.stripe_weights:
         raise VerificationError(f"the tensors are not the weights of round {round_number}")
-    ancestry = verify_ancestry(run.manifest, ancestors)
+    ancestry = verify_ancestry(run.manifest, provenance.ancestors)
     return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
+
+
+def _read_provenance(metadata: CheckpointMetadata) -> _Provenance:
+    match source := metadata.source:
+        case _NamedSource():
+            return source.provenance
+        case _Descendant():
+            return _Provenance(ancestors=source.ancestors, source=source.source)
+    return _Provenance(source=source)
 
 
 def _get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:

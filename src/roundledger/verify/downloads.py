@@ -50,6 +50,7 @@ from roundledger.verify.certificates import (
     verify_attestation,
     verify_certificate,
     verify_cosignatures,
+    verify_handover,
 )
 from roundledger.verify.proof_files import (
     ConvictionEvidence,
@@ -150,10 +151,11 @@ async def fetch_newest_certificate(
 
     A mirror may have only an old one. Then `list_unanswered_checks` of the result says so.
     """
-    plain, round_number = None, convert_integer(round_number)
+    plain, notice, round_number = None, None, convert_integer(round_number)
     if round_number is None:
         try:
-            round_number = (await fetch_ledger_notice(session, run)).final_round or 1
+            notice = await fetch_ledger_notice(session, run)
+            round_number = notice.final_round or 1
         except UnavailableError:
             plain = await fetch_verified_certificate(session, run)
             round_number = plain.finalization.round_number
@@ -161,27 +163,26 @@ async def fetch_newest_certificate(
         certificate = await fetch_current_certificate(session, run, round_number)
     except UnavailableError:
         certificate = plain or await fetch_verified_certificate(session, run, round_number)
+    if certificate.attestation and not (notice or plain):
+        with suppress(UnavailableError):
+            notice = await fetch_ledger_notice(session, run)
+    certificate = verify_handover(certificate, notice.handover if notice else None)
     return replace(certificate, may_be_superseded=plain is not None)
 
 
-async def check_certified_ledger(session: Session, known: VerifiedCertificate) -> None:
+async def check_certified_ledger(session: Session, known: VerifiedCertificate) -> LedgerNotice:
     """Raise `ForkError` unless the current ledger contains the one that `known` describes."""
-    held = known.finalization
-    check_ledger_position(held, await fetch_ledger_notice(session, known.run, held.as_of.log_index))
+    notice = await fetch_ledger_notice(session, known.run, known.finalization.as_of.log_index)
+    check_ledger_position(known.finalization, notice)
+    return notice
 
 
 async def refresh_certificate(session: Session, known: VerifiedCertificate) -> VerifiedCertificate:
-    """Return the current certificate of the same checkpoint, with any advisory since `known`.
-
-    Replicas of release 0.2.0 sign no ledger notice, and their advisories must still be shown.
-    """
-    old, extends_known = known.finalization, False
-    with suppress(UnavailableError):
-        await check_certified_ledger(session, known)
-        extends_known = True
-    current = await fetch_current_certificate(session, known.run, old.round_number)
-    check_current_certificate(old, current.finalization)
-    return replace(current, extends_known=extends_known)
+    """Return the current certificate of the same checkpoint, with any advisory since `known`."""
+    notice = await check_certified_ledger(session, known)
+    current = await fetch_current_certificate(session, known.run, known.finalization.round_number)
+    check_current_certificate(known.finalization, current.finalization)
+    return verify_handover(current, notice.handover)
 
 
 async def fetch_inclusion_evidence(

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from roundledger.client.connection import Connection, connect_run
 from roundledger.client.reader import Reader, convert_integer
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
@@ -12,7 +14,7 @@ from roundledger.client.weights_cache import WeightsCache
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.history import Advisory, CommittedRound
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -20,6 +22,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import WEIGHT_BYTES
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.staging import check_unused
 from roundledger.training.dataset import PartialDataset
@@ -43,13 +46,18 @@ class CheckpointRefusedError(RoundledgerError):
 
 @dataclass(frozen=True)
 class Selection:
-    # None: the latest round that the other fields allow, not counting advisories.
+    # None: the latest round that the other fields allow, not counting advisories. After a
+    # hand-over, that is a round of the successor.
     round_number: int | None = None
     allow_non_final: bool = False
     allow_advisory: bool = False
     # Require that every contribution of the lineage was re-executed.
     fully_verified: bool = False
     ancestors: AncestorSources = field(default_factory=AncestorSources)
+    # Accept an ancestor run that does not answer, and so can have an unknown advisory.
+    skip_ancestors: bool = False
+    # Accept a certificate that no majority of the replicas confirms as current or as the latest.
+    skip_freshness: bool = False
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "round_number", convert_integer(self.round_number))
@@ -59,7 +67,8 @@ class Selection:
 
 @dataclass(frozen=True)
 class FetchedCheckpoint(LoadedCheckpoint):
-    # One sentence for each advisory and withdrawal of a round that has no certificate.
+    # One sentence for each hand-over that was followed, and for each advisory and withdrawal of a
+    # round that has no certificate.
     notices: Sequence[str] = ()
 
     @property
@@ -100,14 +109,28 @@ async def fetch_checkpoint(
     selection: Selection,
     report_progress: ProgressCallback = ignore_progress,
 ) -> FetchedCheckpoint:
-    """Write the selected checkpoint to `output_directory`. Progress counts bytes."""
+    """Write the selected checkpoint to `output_directory`. Progress counts bytes.
+
+    Raise `UnavailableError` if a check that needs a server fails, unless `selection` skips it.
+    """
     output_directory = Path(output_directory)
     check_unused(output_directory, list_file_names(run.manifest.recipe))
     ancestry = await fetch_ancestry(run.manifest, selection.ancestors)
     _check_ancestry(ancestry, selection)
-    round_number, checkpoint, certificate, notices = await _select_checkpoint(
-        session, run, selection
-    )
+    if non_final := await _select_non_final_round(session, run, selection):
+        certificate, (round_number, checkpoint, notices) = None, non_final
+    else:
+        certificate = await fetch_newest_certificate(session, run, selection.round_number)
+        async with AsyncExitStack() as stack:
+            if successor := await _find_successor(stack, session, certificate, selection):
+                fetched = await fetch_checkpoint(
+                    successor.session, successor.run, output_directory, selection, report_progress
+                )
+                notice = f"Run {run.run_id.hex()} has a successor at {successor.reached_url}."
+                return replace(fetched, notices=[notice, *fetched.notices])
+        certificate = await _select_certificate(session, certificate, selection)
+        finalization, notices = certificate.finalization, []
+        round_number, checkpoint = finalization.round_number, finalization.checkpoint
     recipe = run.manifest.recipe
     transport = _MeteredTransport(
         session.transport, WEIGHT_BYTES * recipe.parameter_count, report_progress
@@ -149,42 +172,76 @@ def _check_ancestry(ancestry: Ancestry, selection: Selection) -> None:
                 f"ancestor run {item.run.run_id.hex()} has an advisory: "
                 f"{describe_first_fake(advisories)}; pass --allow-advisory to accept that"
             )
+    if not selection.skip_ancestors:
+        ancestry.require_checked()
 
 
-async def _select_checkpoint(
+async def _select_non_final_round(
     session: Session, run: Run, selection: Selection
-) -> tuple[int, Checkpoint, VerifiedCertificate | None, list[str]]:
+) -> tuple[int, Checkpoint, list[str]] | None:
+    """Return the round's number, checkpoint and notices, or None if the selected round is final."""
     reader, round_number = Reader(session), selection.round_number
     if round_number is None and selection.allow_non_final:
-        round_number = (await reader.fetch_status()).head_round or None
-    if round_number and (commit := await _find_non_final_commit(reader, round_number)):
-        if not selection.allow_non_final:
-            raise CheckpointRefusedError(
-                f"round {round_number} is not final and can still be rolled back; "
-                "--allow-non-final downloads it without a certificate"
-            )
-        incidents = await reader.fetch_incidents()
-        # Every advisory concerns a final round, so it is in this round's lineage.
-        _check_advisories(round_number, incidents.advisories, selection)
-        withdrawals = [
-            item for item in incidents.withdrawals if item.includes_round(RoundNumber(round_number))
-        ]
-        _check_withdrawals(run, withdrawals, selection)
-        notices = [
-            *map(describe_advisory, incidents.advisories),
-            *map(describe_withdrawal, withdrawals),
-        ]
-        return round_number, build_checkpoint(commit.results), None, notices
+        round_number = (await reader.fetch_status()).head_round
+    if not (round_number and (commit := await _find_non_final_commit(reader, round_number))):
+        return None
+    if not selection.allow_non_final:
+        raise CheckpointRefusedError(
+            f"round {round_number} is not final and can still be rolled back; "
+            "--allow-non-final downloads it without a certificate"
+        )
+    incidents = await reader.fetch_incidents()
+    # Every advisory concerns a final round, so it is in this round's lineage.
+    _check_advisories(round_number, incidents.advisories, selection)
+    withdrawals = [
+        item for item in incidents.withdrawals if item.includes_round(RoundNumber(round_number))
+    ]
+    _check_withdrawals(run, withdrawals, selection)
+    notices = [
+        *map(describe_advisory, incidents.advisories),
+        *map(describe_withdrawal, withdrawals),
+    ]
+    return round_number, build_checkpoint(commit.results), notices
 
-    certificate = await fetch_newest_certificate(session, run, round_number)
+
+async def _find_successor(
+    stack: AsyncExitStack, session: Session, latest: VerifiedCertificate, selection: Selection
+) -> Connection | None:
+    """Connect to the successor of `latest.run`, if it has a later round that `selection` allows."""
+    if selection.round_number is not None or not (handover := latest.handover):
+        return None
+    run, urls = latest.run, handover.replica_urls
+    try:
+        successor = await stack.enter_async_context(
+            connect_run(urls, run.manifest.owner_key, system_roots=True, on_retry=session.on_retry)
+        )
+        if not (link := successor.run.manifest.parent) or link.run_id != run.run_id:
+            raise VerificationError(f"run {successor.run.run_id.hex()} does not continue it")
+        first = await fetch_verified_certificate(successor.session, successor.run, 1)
+    except NotFoundError:
+        return None
+    except RoundledgerError as error:
+        if selection.skip_freshness:
+            return None
+        raise UnavailableError(
+            f"the run has a successor at {' or '.join(urls)}, which cannot be read: {error}; pass "
+            f"--round {latest.finalization.round_number} for the last checkpoint before it"
+        ) from error
+    return None if selection.fully_verified and first.unaudited_count else successor
+
+
+async def _select_certificate(
+    session: Session, certificate: VerifiedCertificate, selection: Selection
+) -> VerifiedCertificate:
+    """Return `certificate`, or an earlier one if only that is fully verified."""
     if (
         selection.fully_verified
-        and round_number is None
+        and selection.round_number is None
         and certificate.finalization.unaudited_count
     ):
         found = (await _find_fully_verified(session, certificate)).finalization.round_number
         certificate = replace(
-            await fetch_newest_certificate(session, run, found),
+            await fetch_newest_certificate(session, certificate.run, found),
             may_be_superseded=certificate.may_be_superseded,
         )
     finalization = certificate.finalization
@@ -195,8 +252,14 @@ async def _select_checkpoint(
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
     _check_advisories(finalization.round_number, finalization.advisories, selection)
-    _check_withdrawals(run, finalization.withdrawals, selection)
-    return finalization.round_number, finalization.checkpoint, certificate, []
+    _check_withdrawals(certificate.run, finalization.withdrawals, selection)
+    if certificate.list_unanswered_checks() and not selection.skip_freshness:
+        raise UnavailableError(
+            "no majority of replicas signed that the certificate of round "
+            f"{finalization.round_number} is current, so an advisory or a later round may exist; "
+            "try another URL, or pass --skip-freshness"
+        )
+    return certificate
 
 
 def _check_advisories(

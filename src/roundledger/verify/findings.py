@@ -38,7 +38,8 @@ CHECK_DESCRIPTIONS = {
     "cosignatures": "a majority of the replicas certified the round as final",
     "weights": "the tensors match the certified digests",
     "credit": "a majority of the replicas signed the participant's key and credit",
-    "companion_files": "every other file of the directory agrees with the weights file",
+    "companion_files": "the directory's other files, such as config.json, the tokenizer and the "
+    "model card, agree with the weights file (verify the directory)",
     "inclusion": "the header is in the certified contribution set",
     "absence": "the adjacent headers of the certified contribution set exclude the host",
     "enrollment": "the signer's key redeemed an invite that the owner signed",
@@ -95,7 +96,7 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
     """Add what only the replicas can say. Raise `RequestError` unless a majority signs it."""
     if findings.certificate:
         current = await refresh_certificate(session, findings.certificate)
-        for name in _ONLINE_CHECKS if current.extends_known else ("newer_advisories",):
+        for name in _ONLINE_CHECKS:
             findings = findings.add_check(name)
         return replace(findings, certificate=current)
     if offence := findings.unattributed:
@@ -131,6 +132,8 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     if path.is_dir():
         verify_companion_files(path, loaded)
         findings = findings.add_check("companion_files")
+    else:
+        findings = replace(findings, checks_not_run=("companion_files", *findings.checks_not_run))
     return replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
 
 

@@ -13,6 +13,9 @@ from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
 
 NON_FINAL_WARNING = "Not final: it has no certificate, and an audit can still roll it back."
+_VERIFY_COMMAND = "roundledger verify . --owner-key KEY"
+# In the cards of releases up to 0.3.0.
+_FILE_VERIFY_COMMAND = f"roundledger verify {WEIGHTS_NAME} --owner-key KEY"
 
 
 def describe_advisory(advisory: Advisory) -> str:
@@ -36,6 +39,13 @@ def describe_losses(certificate: VerifiedCertificate | None) -> list[str]:
     if attestation is None or not (attestation.loss or attestation.best_loss):
         return []
     return [f"Held-out loss: {describe_loss(attestation.loss, attestation.best_loss)}."]
+
+
+def describe_handover(certificate: VerifiedCertificate | None) -> list[str]:
+    if not (certificate and certificate.handover):
+        return []
+    urls = " or ".join(map(_format_code, certificate.handover.replica_urls))
+    return [f"This run has ended. Its successor, at {urls}, has any later checkpoints."]
 
 
 def describe_first_fake(advisories: Sequence[Advisory]) -> str:
@@ -124,11 +134,12 @@ def _describe_trust(loaded: LoadedCheckpoint, notices: Sequence[str]) -> list[st
         *(f"- {sentence}" for sentence in describe_audits(finalization)),
         *(f"- {sentence}" for sentence in _describe_attestation(loaded.certificate)),
         *(f"- {sentence}" for sentence in _describe_ancestors(loaded)),
+        *(f"- {sentence}" for sentence in describe_handover(loaded.certificate)),
         "",
         "A contribution that nobody re-executed can be a fake. Obtain the owner's key from the",
         "owner, and add `--url` to look for newer advisories:",
         "",
-        f"    roundledger verify {WEIGHTS_NAME} --owner-key KEY",
+        f"    {_VERIFY_COMMAND}",
     ]
 
 
@@ -144,6 +155,7 @@ def is_model_card(text: str, loaded: LoadedCheckpoint) -> bool:
             cards.append(
                 cards[0].replace(f"- Held-out loss: {description}", f"- Held-out loss: {released}")
             )
+    cards += [card.replace(_VERIFY_COMMAND, _FILE_VERIFY_COMMAND) for card in cards]
     return _split_escaped(text) in map(_split_escaped, cards)
 
 

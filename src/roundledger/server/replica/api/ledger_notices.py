@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from functools import reduce
 
 from roundledger.ledger.certification import list_key_replacements
+from roundledger.ledger.order_effects import find_handover_order
 from roundledger.protocol.api.attestations import (
     GET_LEDGER_NOTICE,
     LedgerNoticeRead,
@@ -72,11 +73,18 @@ class LedgerNoticeService:
         replacements = list_key_replacements(state)
         replacements = replacements[: bisect_right(replacement_indexes, commit_index)]
         earlier_count = bisect_right(replacement_indexes, log_index)
+        handover = find_handover_order(state) if state.is_run_complete else None
         async with self._read_lock:
             final_round, link = await self._find_finalization(log_index)
             link = await self._extend_link(link, log_index)
         return LedgerNotice(
-            request.nonce, request.log_index, link, final_round, earlier_count, replacements
+            final_round=final_round,
+            handover=handover,
+            key_replacement_count=earlier_count,
+            key_replacements=replacements,
+            link=link,
+            nonce=request.nonce,
+            requested_index=request.log_index,
         )
 
     async def _find_finalization(self, log_index: int) -> tuple[int, ChainLink]:
