@@ -22,7 +22,7 @@ from roundledger.client.compute import ComputeEngine
 from roundledger.client.invitation import format_invitation
 from roundledger.client.runner import ProgramRunner
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.server.referee.confirmer import ProcessConfirmer
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.settings import RefereeSettings
@@ -374,6 +374,23 @@ def test_referee_waits_without_a_restart_unless_the_release_has_changed(tmp_path
         with pytest.raises(ExecutionFailedError, match=r"toy_module\.py has changed") as failure:
             await evaluator.verify_release()
         assert not failure.value.is_program_defect
+
+    asyncio.run(check_referee())
+
+
+def test_referee_restarts_once_a_file_that_its_plugin_missed_is_restored(tmp_path, install_package):
+    path = install_package(LOADERS["toy/offset.txt"]) / "toy/offset.txt"
+    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+
+    async def check_referee():
+        evaluator = Evaluator(context, RefereeSettings(), ComputeEngine(), Mock(), Mock())
+        await evaluator.run_self_test()
+        write_offset(path, 200)
+        with pytest.raises(ExecutionFailedError, match=r"offset\.txt has changed"):
+            await evaluator.verify_release()
+        write_offset(path, 100)
+        with pytest.raises(CorruptMemoryError, match="the installation is restored"):
+            await evaluator.verify_release()
 
     asyncio.run(check_referee())
 

@@ -34,7 +34,6 @@ from tests.replica.test_due_rechecks import (
     build_takedown,
     create_single_auditor_cluster,
     finalize_fakes,
-    publish_referee_problems,
     submit_order,
 )
 from tests.simulation.loop import wait_until
@@ -250,15 +249,6 @@ def test_referee_draws_any_host_of_the_latest_round():
     )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="a wrong installation sees the same ledger",
-    raises=AssertionError,
-)
-def test_correct_installation_passes_although_every_audited_contribution_is_fake():
-    assert verify_with_honest_slots(0, lambda _: False)
-
-
 def test_volunteer_draws_again_after_a_draw_of_fakes():
     assert all(verify_with_honest_slots(seed, lambda i: i.host_index == 3) for seed in range(50))
 
@@ -387,7 +377,6 @@ def test_hand_over_waits_for_a_referee_that_reproduces_no_party():
         cluster.start_node("referee-0")
         await asyncio.sleep(ROUND_MS / 1000)
         install_wrong_release(cluster)
-        publish_referee_problems(cluster)
         auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
         await auditor.open_challenge(3, 0)
         await asyncio.sleep(10 * ROUND_MS / 1000)
@@ -407,7 +396,6 @@ def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkey
         for index in range(7):
             cluster.start_participant(index, behaviors=[CorruptOperation()] * (index < 6))
         state = await wait_for_completion(cluster)
-        publish_referee_problems(cluster)
         auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
         await auditor.open_challenge(3, 0)
         await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=10)
@@ -416,23 +404,6 @@ def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkey
         await cluster.wait_for_state(lambda state: state.convictions, 10 * ROUND_MS)
 
     cluster.loop.run(run_scenario())
-
-
-@pytest.mark.usefixtures("plugin_referee")
-def test_lack_of_references_is_never_reported_as_disputed_references():
-    cluster = create_audited_cluster(1)
-
-    async def run_scenario():
-        await wait_for_unmatched_case(cluster)
-        problems = cluster.nodes["referee-0"]._problems
-        problems.report_problem = report_problem = Mock(wraps=problems.report_problem)
-        async with cluster.nodes["referee-0"]._judge.guard._check_lock:  # Between two checks.
-            await (await ManualAuditor(cluster, CHALLENGER).enroll()).open_challenge(1, 0)
-            await asyncio.sleep(ROUND_MS / 1000)
-        await wait_for_offences(cluster, 1)
-        return {call.args[0] for call in report_problem.call_args_list}
-
-    assert "disputed_references" not in cluster.loop.run(run_scenario())
 
 
 @pytest.mark.usefixtures("no_final_references")

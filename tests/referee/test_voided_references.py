@@ -9,19 +9,15 @@ from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
 from tests.client.scenarios import ROUND_MS
 from tests.referee import test_final_fakes
-from tests.referee.scenarios import ManualAuditor
-from tests.referee.test_final_fakes import CHALLENGER, install_wrong_release
-from tests.referee.test_mistakes import list_problems
+from tests.referee.test_final_fakes import install_wrong_release
 from tests.referee.test_repaired_updates import build_request, dispatch_request
 from tests.replica.test_due_rechecks import (
     convict_participants,
     create_single_auditor_cluster,
     finalize_fakes,
     log_recheck,
-    publish_referee_problems,
     set_recheck_capacity,
 )
-from tests.simulation.loop import wait_until
 
 plugin_referee = test_final_fakes.plugin_referee
 ROUND_NUMBERS = 1, 2, 3
@@ -95,38 +91,6 @@ def test_built_in_referee_finds_an_honest_header_without_a_recheck(monkeypatch):
 
     async def run_scenario():
         await finalize_fakes(cluster, honest_indexes=[2])
-        await start_referee(cluster)
-        await request_repair_of_fake(cluster, 1)
-        await asyncio.sleep(20 * ROUND_MS / 1000)
-
-    cluster.loop.run(run_scenario())
-    assert len(cluster.observer.state.advisories) == 3
-
-
-@pytest.mark.usefixtures("plugin_referee")
-def test_disputed_references_permit_no_hand_over_from_a_suspected_fake():
-    cluster = create_single_auditor_cluster()
-
-    async def run_scenario():
-        await finalize_fakes(cluster)
-        await start_referee(cluster)
-        publish_referee_problems(cluster)
-        await request_repair_of_fake(cluster, 2)
-        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
-        await auditor.open_challenge(3, 0)
-        await wait_until(lambda: "disputed_references" in list_problems(cluster), interval_ms=500)
-        return [await find_disputed_round(auditor.session, number) for number in (1, 2)]
-
-    assert cluster.loop.run(run_scenario()) == [None, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty referee sees the same")
-def test_built_in_referee_settles_a_complete_run_of_fakes_without_a_challenge(monkeypatch):
-    monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 1)
-    cluster = create_single_auditor_cluster()
-
-    async def run_scenario():
-        await finalize_fakes(cluster)
         await start_referee(cluster)
         await request_repair_of_fake(cluster, 1)
         await asyncio.sleep(20 * ROUND_MS / 1000)

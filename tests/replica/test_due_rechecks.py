@@ -7,6 +7,8 @@ import pytest
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.owner.parent import find_disputed_round
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.disputes import GET_REFEREE_INSTANCE
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.contributions import Slot
@@ -14,7 +16,7 @@ from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.manifest import MILLION, AuditPolicy
-from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.orders import ConfirmReferee, ExcludeData, Order, RemoveData
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
@@ -68,11 +70,10 @@ async def finalize_fakes(cluster, honest_indexes=()):
     await wait_for_completion(cluster)
 
 
-def publish_referee_problems(cluster):
-    """No replica of a simulated cluster probes the referee."""
-    problems = cluster.nodes["referee-0"]._problems
-    observations = cluster.nodes["replica-0"]._context.observations
-    observations.iterate_problems = lambda *_: iter(problems.list_problems())
+async def confirm_referee(cluster, number=1):
+    session = cluster.create_session("owner")
+    reply = await session.call(["referee-0"], GET_REFEREE_INSTANCE, Empty())
+    await submit_order(cluster, number, ConfirmReferee(reply.instance))
 
 
 def build_takedown(cluster, round_number):
@@ -140,10 +141,10 @@ def test_open_challenge_of_a_later_round_can_still_void_earlier_passes(monkeypat
         cluster.start_node("referee-0")
         if has_mismatch:
             await asyncio.sleep(10)
-            publish_referee_problems(cluster)
-            await submit_order(cluster, 3, removal)
-            assert await find_disputed_round(auditor.session, 2) is None
-            return
+            with pytest.raises(InvalidRequestError, match="can void"):
+                await submit_order(cluster, 2, removal)
+            assert await find_disputed_round(auditor.session, 2)
+            await confirm_referee(cluster, 2)
         await cluster.wait_for_state(lambda state: len(state.advisories) == 3)
         await submit_order(cluster, 3, removal)
         assert await find_disputed_round(auditor.session, 3) is None

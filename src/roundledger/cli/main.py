@@ -35,6 +35,7 @@ _SECTIONS = {
         "revoke": ("orders:revoke_participants", "Bar participants from future rounds."),
         "reinstate": ("orders:reinstate_participants", "Undo a revocation."),
         "pardon": ("orders:pardon_participants", "Let a convicted key take part again."),
+        "confirm-referee": ("referees:confirm_referee", "Vouch for a referee's installation."),
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
         "end": ("orders:end_run", "Make the current round the last one."),

@@ -138,5 +138,6 @@ async def verify_against_references(
         f"this machine does not reproduce any of {len(mismatches)} audited contributions, such as "
         f"that of {mismatches[0]}; "
         f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
-        "started. If it is installed, colluders have finalized those as fakes"
+        "started. If it is installed, colluders have finalized those as fakes, which the owner can "
+        "have judged with `roundledger confirm-referee`"
     )

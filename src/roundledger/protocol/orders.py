@@ -2,7 +2,7 @@
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
+from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.schedule import Schedule
@@ -89,6 +89,20 @@ class RemoveReferee(Record, frozen=True, tag="remove_referee"):
     referee_index: Unsigned
 
 
+class RefereeInstance(NamedRecord, frozen=True, kw_only=True):
+    """One process of a referee."""
+
+    # Random, and new after each start.
+    instance_id: Digest
+    referee_index: Unsigned
+
+
+class ConfirmReferee(Record, frozen=True, tag="confirm_referee"):
+    """The process has the run's installation, so it convicts without reproducing a reference."""
+
+    instance: RefereeInstance
+
+
 class Withdraw(Record, frozen=True, tag="withdraw"):
     """Tell users not to use the checkpoints of some rounds. The rounds themselves do not change."""
 
@@ -146,6 +160,7 @@ Action = (
     | AmendTiming
     | AddReferee
     | RemoveReferee
+    | ConfirmReferee
     | Withdraw
     | HandOver
     | ExcludeData

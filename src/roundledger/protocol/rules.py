@@ -54,7 +54,8 @@ class Rules:
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
-VERSION_1 = Rules(counts_disproved_passes=True)
+# Neither do suspicions, which no earlier release logs.
+VERSION_1 = Rules(counts_disproved_passes=True, allows_suspicions=True)
 VERSION_2 = Rules(
     is_revisable=True,
     draws_at_acceptance=True,

@@ -61,7 +61,7 @@ def apply_order(
             return terms
         case orders.AddReferee() | orders.RemoveReferee() | orders.Withdraw():
             return terms
-        case orders.ExcludeData() | orders.RemoveData():
+        case orders.ExcludeData() | orders.RemoveData() | orders.ConfirmReferee():
             return terms
         case orders.Pause():
             return replace(terms, is_paused=True)

@@ -1,6 +1,6 @@
 """Referee endpoints. A party polls every referee for questions and posts signed answers."""
 
-from roundledger.protocol.api.common import Reply
+from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Record, Unsigned
 from roundledger.protocol.evidence import (
@@ -10,6 +10,7 @@ from roundledger.protocol.evidence import (
     TraceClaim,
 )
 from roundledger.protocol.identifiers import ParticipantField
+from roundledger.protocol.orders import RefereeInstance
 from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
 
@@ -102,6 +103,17 @@ class MoveRequest(Message, frozen=True):
     answer: Answer
 
 
+class RefereeInstanceReply(Reply, frozen=True):
+    instance: RefereeInstance
+
+
+GET_REFEREE_INSTANCE = Endpoint(
+    "get_referee_instance",
+    Empty,
+    RefereeInstanceReply,
+    "The running process of this referee, which the owner's confirmation names.",
+    Route(NodeRole.REFEREE, "GET", "/v1/referee-instance"),
+)
 GET_QUESTION = Endpoint(
     "get_question",
     QuestionRead,

@@ -20,8 +20,10 @@ from roundledger.ledger.state import LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import DIGEST_BYTES, Digest
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
+from roundledger.protocol.orders import ConfirmReferee, Order, RefereeInstance
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
@@ -33,11 +35,13 @@ MASS_CONVICTION_SHARE = 1 / 4
 MIN_MASS_CONVICTION_COUNT = 5
 NO_MATCH_MESSAGE = (
     "convictions wait, because this machine has reproduced no volunteer's result yet; check the "
-    "releases of the program's dependencies. If they are right, start an auditor"
+    "releases of the program's dependencies. If they are right, start an auditor, or run "
+    "`roundledger confirm-referee`"
 )
 NON_FINAL_MISMATCH_MESSAGE = (
     "convictions wait, because this machine does not reproduce contributions that auditors have "
-    "passed; check the releases of the program's dependencies"
+    "passed; check the releases of the program's dependencies. If they are right, run "
+    "`roundledger confirm-referee`"
 )
 
 
@@ -67,6 +71,13 @@ class ConvictionGuard:
         # No manifest pins a plug-in's dependencies, and version 1 does not pin its release.
         self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
         self._random = context.random
+        # The order that the owner must sign. No other process has its `instance_id`.
+        self.confirmation = ConfirmReferee(
+            RefereeInstance(
+                instance_id=context.random.randbytes(DIGEST_BYTES), referee_index=context.node_index
+            )
+        )
+        self._is_confirmed = False
         self._reproduced: Reference | None = None
         # Whether any case has had a single result, and the results of those that are still open.
         self._has_result = False
@@ -75,7 +86,6 @@ class ConvictionGuard:
         self._final_round_at_match: int | None = None
         # The references of the checks that have failed in succession.
         self._tried_slots: set[Slot] = set()
-        self._has_tried_all_references = False
         self._check_lock = asyncio.Lock()
         self._checked_ms = -math.inf
         self._check_failure: str | None = None
@@ -113,24 +123,35 @@ class ConvictionGuard:
         if is_mass_conviction or not self._is_release_known or self._check_failure:
             async with self._check_lock:
                 if get_monotonic_ms() >= self._checked_ms + state.policy.round_ms:
-                    await self._check_references(state)
+                    await self._check_installation(state)
             if self._check_failure:
                 raise ReferenceMismatchError(self._check_failure)
 
-    def update_problems(self, state: LedgerState) -> None:
+    def observe_state(self, state: LedgerState) -> None:
         if not (self._check_failure or _count_recent_convictions(state)):
             self._problems.clear_problem("mass_conviction")
-        # Replicas stop waiting for verdicts on this code. See journal/due-rechecks.md.
-        if self._has_tried_all_references and any(
-            _matches_challenge(state, *item) for item in self._results.items()
-        ):
-            self._problems.report_problem(
-                "disputed_references",
-                "this machine reproduces a challenge but no reference; either every reference is "
-                "a fake, or the challenger has the same wrong installation",
-            )
+        if not self._is_confirmed and self.find_confirmation(state):
+            self._is_confirmed = True
+            self._record_check(None)
+            self._checked_ms = -math.inf
+
+    def find_confirmation(self, state: LedgerState) -> Order | None:
+        """Return the owner's latest order that confirms this process's installation."""
+        orders = (item.body for item in reversed(state.orders))
+        return next((order for order in orders if order.action == self.confirmation), None)
+
+    async def _check_installation(self, state: LedgerState) -> None:
+        """After the owner's confirmation, only a fault of this machine remains to be excluded."""
+        if not self._is_confirmed:
+            await self._check_references(state)
+            return
+        try:
+            await self._evaluator.run_self_test()
+        except VerificationError as error:
+            self._record_check(f"convictions wait, because {error}")
         else:
-            self._problems.clear_problem("disputed_references")
+            self._is_release_known = True
+            self._record_check(None)
 
     async def _check_references(self, state: LedgerState) -> None:
         reproduced, executed_slots = self._reproduced, set[Slot]()
@@ -140,18 +161,13 @@ class ConvictionGuard:
                 failure, self._final_round_at_match = None, state.final_round
         except NotFoundError as error:  # The caller would take it for the loss of its own inputs.
             raise UnavailableError(f"a reference is unavailable: {error}") from error
-        if self._reproduced is not reproduced:  # A match has passed the check meanwhile.
+        # A match has passed the check meanwhile, or the owner's order has replaced it.
+        if self._reproduced is not reproduced or self._is_confirmed:
             return
-        new_slots = executed_slots - self._tried_slots
-        final_slots = {slot for slot in executed_slots if slot.round_number <= state.final_round}
-        is_mismatch = failure not in (None, NO_MATCH_MESSAGE)
-        is_repeated = new_slots.isdisjoint(final_slots or executed_slots)
-        self._has_tried_all_references = is_mismatch and is_repeated
-        self._tried_slots |= new_slots
+        self._tried_slots |= executed_slots
         self._record_check(failure)
         if not (failure or self._has_match(state)):  # No conviction may rely on this check.
             self._checked_ms = -math.inf
-        self.update_problems(state)
 
     async def _find_failure(self, state: LedgerState, executed_slots: set[Slot]) -> str | None:
         """Add each reference that it executes to `executed_slots`."""
@@ -256,5 +272,5 @@ class ConvictionGuard:
         if failure:
             self._problems.report_problem("program_mismatch", failure)
         else:
-            self._tried_slots, self._has_tried_all_references = set(), False
+            self._tried_slots = set()
             self._problems.clear_problem("program_mismatch")

@@ -53,6 +53,8 @@ def _verify_release(guard: ReleaseGuard) -> None:
         # Only a restart discards what this process and its workers have loaded since.
         raise CorruptMemoryError(str(error)) from error
     except VerificationError as error:
+        if guard.read_restored_state():  # The plug-in may keep what it read meanwhile.
+            raise CorruptMemoryError(f"the installation is restored, but {error}") from error
         # A new process would accept a changed dependency, because no manifest pins it.
         raise ExecutionFailedError(str(error)) from error
 

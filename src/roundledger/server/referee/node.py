@@ -12,7 +12,14 @@ from roundledger.client.reference import ReferenceMismatchError
 from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
-from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.disputes import (
+    GET_QUESTION,
+    GET_REFEREE_INSTANCE,
+    MAX_MOVE_BYTES,
+    SUBMIT_MOVE,
+    RefereeInstanceReply,
+)
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
@@ -33,6 +40,7 @@ from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
+from roundledger.server.referee.reference_search import ReferenceSearch
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.referee.suspect_cases import SuspectCases
 from roundledger.training.execution import Execution, ExecutionFailedError
@@ -78,6 +86,7 @@ class Referee:
         self._losses = LossRecorder(
             context, follower, self._evaluator, self._compute_standby_delay_ms
         )
+        self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
         self._has_passed_self_test = False
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
@@ -88,6 +97,7 @@ class Referee:
         )
         self.service.bind(GET_QUESTION, judge.router.get_question)
         self.service.bind(SUBMIT_MOVE, judge.router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
+        self.service.bind(GET_REFEREE_INSTANCE, self._get_instance)
         self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)
 
     @property
@@ -155,7 +165,7 @@ class Referee:
             self._evaluator.order_cases(cases)
             self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
-            self._judge.guard.update_problems(self._follower.state)
+            self._judge.guard.observe_state(self._follower.state)
             jobs = self._list_jobs([case for case in cases if case not in suspected])
             for key in [key for key in tasks if key not in jobs]:
                 tasks.pop(key).cancel()
@@ -180,7 +190,17 @@ class Referee:
             jobs[proof] = partial(
                 self._repeat_job, partial(self._retry_executions, proof.first.body.slot, settle)
             )
+        if order := self._judge.guard.find_confirmation(self.state):
+            jobs[order] = partial(self._repeat_job, self._settle_false_references)
         return jobs
+
+    async def _get_instance(self, request: Empty) -> RefereeInstanceReply:
+        return RefereeInstanceReply(self.state.position, self._judge.guard.confirmation.instance)
+
+    async def _settle_false_references(self) -> None:
+        """Search once for each of the owner's confirmations."""
+        await self._search.settle_false_references()
+        await asyncio.Event().wait()
 
     async def _start_job(self, job: Job) -> None:
         await asyncio.sleep(self._compute_standby_delay_ms() / 1000)

@@ -1,14 +1,15 @@
-"""The headers that a repair did not reproduce, until their verdicts."""
+"""The headers that a repair or a search of references did not reproduce, until their verdicts."""
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.server.probed_disk import retry_snapshot_read
 from roundledger.server.problems import ProblemRegistry
 from roundledger.server.referee.cases import Case
+from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.snapshot import write_snapshot
 
@@ -30,6 +31,7 @@ class SuspectCases:
         self._notify_change = notify_change
         self._cases: dict[Case, None] = {}
         self._write_lock = asyncio.Lock()
+        self._removals = ChangeNotifier()
 
     async def load_cases(self) -> None:
         """Wait while the file is unreadable. No write replaces it meanwhile."""
@@ -61,7 +63,11 @@ class SuspectCases:
     async def remove_case(self, case: Case) -> None:
         if case in self._cases:
             del self._cases[case]
+            self._removals.notify()
             await asyncio.shield(self._write_file())
+
+    async def wait_for_removal(self, cases: Collection[Case]) -> None:
+        await self._removals.wait_until(lambda: self._cases.keys().isdisjoint(cases), None)
 
     async def _write_file(self) -> None:
         """Callers shield this, so that no cancellation releases the lock during a write."""

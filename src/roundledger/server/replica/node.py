@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from roundledger.concurrency import get_monotonic_ms
 from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
@@ -121,7 +120,7 @@ class Replica:
             snapshot, context.disk, cluster, history, checker, settings
         )
         final_rounds = FinalRounds(run.run_id, self.log, history)
-        voided = self.voided_passes = VoidedPasses(applier, history, self._has_disputed_references)
+        voided = self.voided_passes = VoidedPasses(applier, history)
         self._liveness = LivenessReporter(cluster)
         self._leader = Leader(
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
@@ -233,14 +232,6 @@ class Replica:
             "roundledger_advisories_total": status.advisory_count,
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
-
-    def _has_disputed_references(self) -> bool:
-        context, now_ms = self._context, get_monotonic_ms()
-        problem_lists = (
-            context.observations.iterate_problems(name, context.run.manifest, now_ms)
-            for name in NodeRole.REFEREE.select_names(context.node_urls)
-        )
-        return all(any(item.code == "disputed_references" for item in i) for i in problem_lists)
 
     async def _record_origin(self) -> None:
         if not (self._known_origin and self._is_origin_tracked):

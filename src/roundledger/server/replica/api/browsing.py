@@ -159,8 +159,7 @@ class BrowsingService:
             )
             for dispute in self._state.disputes
         )
-        voided = self._voided_passes
-        key = "recheck_round", voided.is_current(), voided.has_disputed_references()
+        key = "recheck_round", self._voided_passes.is_current()
         recheck_round = self._applier.memoize(key, self._find_recheck_round)
         return browsing.DisputesReply(self._state.position, disputes, recheck_round)
 

@@ -1,7 +1,6 @@
 """Finds the final contributions whose passes no longer stand, after a conviction."""
 
 import asyncio
-from collections.abc import Callable
 from typing import NoReturn
 
 from roundledger.ledger.audits.hooks import list_liable_auditors
@@ -24,14 +23,7 @@ from roundledger.server.waiting import ChangeNotifier
 class VoidedPasses:
     """A conviction costs one scan of the stored rounds, in the background."""
 
-    def __init__(
-        self,
-        applier: Applier,
-        history: HistoryStore,
-        has_disputed_references: Callable[[], bool] = lambda: False,
-    ) -> None:
-        # Whether all references of every referee may be fakes, so that no verdict ever comes.
-        self.has_disputed_references = has_disputed_references
+    def __init__(self, applier: Applier, history: HistoryStore) -> None:
         self._applier = applier
         self._state = applier.state
         self._history = history
@@ -110,7 +102,7 @@ class VoidedPasses:
     def may_void_more(self) -> bool:
         """Return whether a pending verdict can disprove a pass, which voids its signer's others."""
         state = self._state
-        if not state.rules.rechecks_final_work or self.has_disputed_references():
+        if not state.rules.rechecks_final_work:
             return False
         struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
         if any(item.auditor_indexes for item in state.disputes) or any(
