@@ -98,6 +98,57 @@ async def check_table_in_use(page, url, test_run):
     await page.unroute_all(behavior="wait")
 
 
+async def edit_replies(page, pattern, edit_reply):
+    async def fulfill_route(route):
+        reply = await (await route.fetch()).json()
+        edit_reply(reply)
+        await route.fulfill(json=reply)
+
+    await page.route(pattern, fulfill_route)
+
+
+async def check_evidence_against_a_convicted_key(page, url, test_run):
+    """The conviction is moved before its evidence, as for a second fake of the same key."""
+    log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
+    await edit_replies(
+        page, "**/v1/incidents*", lambda reply: reply["convictions"][0].update(log_index=1)
+    )
+    await page.goto(f"{url}/#/disputes/{log_index}")
+    link = get_section(page, "Convictions").get_by_role("link", name="equivocation")
+    await expect(link).to_have_attribute("href", "#/disputes/1")
+    await page.unroute_all(behavior="ignoreErrors")
+
+
+async def check_unaudited_work_of_convicted_keys(page, url, test_run):
+    await page.goto(f"{url}/#/")
+    section = get_section(page, "Latest checkpoint")
+    await expect(section).to_contain_text("Lineage re-executed")
+    await expect(section).not_to_contain_text("convicted later")
+    await edit_replies(
+        page,
+        "**/v1/certificate*",
+        lambda reply: reply["certificate"]["finalization"].update(unaudited_convicted_count=7),
+    )
+    await expect(section).to_contain_text("convicted later made 7 unaudited contributions")
+    await page.unroute_all(behavior="ignoreErrors")
+
+
+async def check_time_of_a_restored_view(page, url, test_run):
+    await page.clock.set_fixed_time("2030-01-01T01:11:11")
+    await page.goto(f"{url}/#/rounds/2")
+    await expect(get_section(page, "Contributions")).to_be_visible()
+    await page.goto(f"{url}/#/disputes")
+    await expect(get_section(page, "Open disputes")).to_be_visible()
+    await page.clock.set_fixed_time("2030-01-01T02:22:22")
+    for _ in range(2):
+        await page.wait_for_event("request", lambda request: "/v1/status" in request.url)
+    await page.route("**/v1/**", lambda route: route.abort())
+    await expect(page.get_by_role("alert")).to_contain_text("2:22:22")
+    await page.go_back()
+    await expect(get_section(page, "Contributions")).to_be_visible()
+    await expect(page.get_by_role("alert")).to_contain_text("1:11:11")
+
+
 async def browse_run(path, check_pages):
     async with (
         start_test_run(path, HOST_COUNT, replica_count=1, last_round=ROUND_COUNT) as test_run,
@@ -116,6 +167,9 @@ async def browse_run(path, check_pages):
 @pytest.mark.parametrize(
     "check_pages",
     [
+        check_evidence_against_a_convicted_key,
+        check_unaudited_work_of_convicted_keys,
+        check_time_of_a_restored_view,
         check_pardon,
         check_withdrawal,
         check_amended_timing,

@@ -193,6 +193,23 @@ async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
   );
 }
 
+/** Evidence against a key that is convicted already adds no conviction, so show the earlier one. */
+function createOffenderSection(evidence, logIndex, incidents, policy) {
+  const offenders = evidence.false_operations.map((operation) => operation.party_index);
+  if (judgeExecutor(evidence)[0] === "failed") offenders.push(evidence.header.executor_index);
+  const logged = incidents.convictions.filter((item) => item.log_index <= logIndex);
+  const latest = offenders.map((index) => logged.findLast((item) => item.participant_index === index));
+  const convictions = logged.filter((item) => item.log_index === logIndex || latest.includes(item));
+  const hasEarlier = convictions.some((item) => item.log_index < logIndex);
+  return createSection(
+    "Convictions",
+    { aside: hasEarlier && createNote("The offender was convicted before this evidence.") },
+    convictions.length > 0
+      ? createConvictionTable({ ...incidents, convictions }, policy)
+      : createNote("This evidence convicted nobody."),
+  );
+}
+
 export async function renderEvidence({ read, manifest, number }) {
   if (number === 0) {
     throw new RequestError({ code: "not_found", message: "no conviction has log_index=0" });
@@ -202,18 +219,13 @@ export async function renderEvidence({ read, manifest, number }) {
     fetchIncidents(read),
   ]);
   const { header, exchange_count: exchangeCount } = evidence;
-  const convictions = incidents.convictions.filter((item) => item.log_index === number);
   const rollbackTexts = [number, ...(await findLaterRollbacks(read, number, incidents))].map(
     (index) => describeRollback(index, incidents, manifest.policy),
   );
   return [
     createElement("h1", {}, `Evidence at log index ${formatCount(number)}`),
     createVerdictSection(evidence, rollbackTexts.join("; then ")),
-    createSection(
-      "Convictions",
-      {},
-      createConvictionTable({ ...incidents, convictions }, manifest.policy),
-    ),
+    createOffenderSection(evidence, number, incidents, manifest.policy),
     evidence.false_operations.map((operation) => createOperationSection(operation, exchangeCount)),
     createSection(
       "Disputed header",

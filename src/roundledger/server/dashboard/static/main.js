@@ -22,7 +22,11 @@ const RENDERERS = new Map([
 
 const main = document.querySelector("main");
 let run = null;
-let lastUpdate = null;
+let nodeName = null;
+// When the content of the current view was read. Null while the view is empty.
+let readTime = null;
+// Why the latest read failed, if it did.
+let staleError = null;
 let viewId = null;
 let viewHash = null;
 let refreshTimer = null;
@@ -59,7 +63,7 @@ async function loadPage() {
 function createReplicaLinks() {
   const links = Object.entries(run?.node_urls ?? {})
     .filter(([name, url]) => name.startsWith("replica") && url.startsWith("http"))
-    .filter(([name]) => name !== lastUpdate?.nodeName)
+    .filter(([name]) => name !== nodeName)
     .map(([, url]) => [" ", createElement("a", { href: `${url}/${location.hash}` }, url)]);
   return links.length > 0 && [" Other replicas:", links];
 }
@@ -71,7 +75,8 @@ function showError(...content) {
 }
 
 function markPageStale(error) {
-  const age = lastUpdate ? `It shows the run at ${lastUpdate.time.toLocaleTimeString()}.` : "";
+  staleError = error;
+  const age = readTime ? `It shows the run at ${readTime.toLocaleTimeString()}.` : "";
   const cause = `reading the replica failed (${error.message})`;
   showError(`The page is out of date, because ${cause}. ${age}`, createReplicaLinks());
   main.classList.add("stale");
@@ -83,11 +88,12 @@ function markPageStale(error) {
 /** A rollback can remove what the page has shown so far. */
 function showMissingPage(error) {
   main.replaceChildren();
+  readTime = null;
   showError(error.message);
 }
 
 function showPage({ section, status, manifest, content, errorText = "" }) {
-  lastUpdate = { time: new Date(), nodeName: status.node_name };
+  [readTime, nodeName] = [new Date(), status.node_name];
   showError(errorText && [`${errorText}.`, createReplicaLinks()]);
   main.classList.remove("stale");
   updateMain(main, createElement("main", {}, content), `${status.run_id} ${status.position.epoch}`);
@@ -110,6 +116,7 @@ async function refreshPage() {
   const [{ value: page, reason: error }] = await Promise.allSettled([loadPage()]);
   if (refreshNumber !== refreshCount) return;
   if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  staleError = null;
   if (page) showPage(page);
   else if (error.code === "epoch_superseded") refreshPage();
   else if (["not_found", "invalid"].includes(error.code)) showMissingPage(error);
@@ -120,10 +127,11 @@ function openView() {
   // A link to the current page clears the state of its history entry.
   if (location.hash === viewHash && !history.state) history.replaceState(viewId, "");
   viewHash = location.hash;
-  if (viewId) saveView(viewId, main);
+  if (viewId) saveView(viewId, main, readTime);
   if (!history.state) history.replaceState(Math.random().toString(36), "");
   viewId = history.state;
-  restoreView(viewId, main);
+  readTime = restoreView(viewId, main);
+  if (staleError) markPageStale(staleError);
   refreshPage();
 }
 

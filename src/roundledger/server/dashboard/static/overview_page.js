@@ -40,12 +40,15 @@ function formatOnline(onlineCount, enrolledCount) {
 function createFigures(status, measured, { pardons }) {
   const pardonNote = pardons.length > 0 ? `${pardons.length} pardoned, ` : "";
   const latest = measured.at(-1);
+  const finalityNote = latest?.round_number > status.final_round ? ", not final" : "";
   const figures = [
     ["Final round", formatCount(status.final_round), `${status.non_final_round_count} not final`],
     [
       "Held-out loss",
       formatLoss(latest?.loss_micronats ?? null),
-      latest ? `nats per token, round ${formatCount(latest.round_number)}` : "not measured",
+      latest
+        ? `nats per token, round ${formatCount(latest.round_number)}${finalityNote}`
+        : "not measured",
     ],
     [
       "Hosts online",
@@ -78,6 +81,8 @@ function createCheckpointSection(status, manifest, finalization, withdrawals) {
   const { lineage_reexecuted_count: value, lineage_contribution_count: max } = finalization;
   const url = new URL(".", location).href.slice(0, -1);
   const counts = `${formatCount(value)} of ${formatCount(max)} contributions since round 1`;
+  const unauditedCount = finalization.unaudited_convicted_count;
+  const warning = `Keys that were convicted later made ${formatCount(unauditedCount)} unaudited contributions.`;
   const objections = [
     finalization.advisories.length > 0 && "It holds a proved fake",
     filterWithdrawals(withdrawals, finalization.round_number).length > 0 &&
@@ -87,6 +92,7 @@ function createCheckpointSection(status, manifest, finalization, withdrawals) {
   return createSection(
     title,
     { aside: createNote("Confirm the owner key with the owner: it is all that fetch trusts.") },
+    unauditedCount > 0 && createElement("div", { class: "reason convicted" }, warning),
     createDetails({
       Round: createRoundLink(finalization.round_number),
       Download: createInlineList(

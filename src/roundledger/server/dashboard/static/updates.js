@@ -67,11 +67,12 @@ export function updateMain(main, next, lineage) {
   if (anchor?.isConnected) scrollBy(0, anchor.getBoundingClientRect().top - top);
 }
 
-export function saveView(viewId, main) {
+export function saveView(viewId, main, readTime) {
   const { anchorNode, anchorOffset, focusNode, focusOffset } = getSelection();
   savedViews.delete(viewId);
   savedViews.set(viewId, {
     nodes: [...main.childNodes],
+    readTime,
     scrollTop: scrollY,
     focused: document.activeElement,
     selection: anchorNode && [anchorNode, anchorOffset, focusNode, focusOffset],
@@ -79,11 +80,12 @@ export function saveView(viewId, main) {
   if (savedViews.size > MAX_SAVED_VIEW_COUNT) savedViews.delete(savedViews.keys().next().value);
 }
 
-/** Show a history entry as the user left it, or an empty page if it is new. */
+/** Show a history entry as the user left it, or an empty page. Return when it was read. */
 export function restoreView(viewId, main) {
   const view = savedViews.get(viewId);
   main.replaceChildren(...(view?.nodes ?? []));
   view?.focused?.focus({ preventScroll: true });
   if (view?.selection) getSelection().setBaseAndExtent(...view.selection);
   scrollTo(0, view?.scrollTop ?? 0);
+  return view?.readTime ?? null;
 }
