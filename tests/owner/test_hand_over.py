@@ -19,7 +19,7 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.owner import handover, parent_exclusions
 from roundledger.owner.creation import create_run
-from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
+from roundledger.owner.inheritance import InheritedParticipant, write_inheritance
 from roundledger.owner.orders import fetch_orders
 from roundledger.owner.parent import ParentRun
 from roundledger.owner.requests import exchange_invite_count, issue_orders
@@ -115,7 +115,7 @@ def issue_after_the_end(old, action):
 def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
     with monkeypatch.context() as patch:
         error = ConfigurationError("the plug-in varies")
-        patch.setattr("roundledger.owner.creation.verify_plugin", Mock(side_effect=error))
+        patch.setattr("roundledger.owner.unsigned_run.verify_plugin", Mock(side_effect=error))
         assert_refused_before_the_end(old, new, "the plug-in varies")
 
     original_call = Session.call_replica
@@ -202,7 +202,7 @@ def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypat
         for index, item in enumerate(owner.create_invitations(3))
     ]
     run_json("revoke", old, 2)
-    write_inherited_invites(owner.directory, owner.run, owner.key, unclaimed)
+    write_inheritance(owner.directory, owner.run, owner.key, unclaimed)
     original_call = Session.call_replica
 
     async def report_probation(session, endpoint, request, **options):
@@ -387,7 +387,7 @@ def test_invites_of_another_run_are_ignored(tmp_path):
     earlier, owner = (create_small_run(tmp_path / name, replica_count=1) for name in "ab")
     [invitation] = earlier.create_invitations(1)
     participant = InheritedParticipant(invitation.invite.body, derive_key("host").public_key, 3)
-    write_inherited_invites(earlier.directory, earlier.run, earlier.key, [participant])
+    write_inheritance(earlier.directory, earlier.run, earlier.key, [participant])
     shutil.copy(
         tmp_path / "a/nodes/replica-0/keys/invites.bin", tmp_path / "b/nodes/replica-0/keys"
     )

@@ -1,6 +1,6 @@
 """The participants that a successor inherits, and the invites that it keeps for them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import count
 
@@ -12,9 +12,9 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.api.reads import ParticipantReply
-from roundledger.protocol.enrollment import Invite, verify_enrollment
+from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import Order, Probation, Reinstate, Revoke
+from roundledger.protocol.orders import Action, Order, Probation, Reinstate, Revoke
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
 from roundledger.verify.downloads import fetch_enrollment
@@ -34,13 +34,14 @@ def _list_invite_holders(directory: RunDirectory, run: Run) -> list[NodeDirector
     return [NodeDirectory(directory.owner_path), *replicas]
 
 
-def write_inherited_invites(
+def write_inheritance(
     directory: RunDirectory,
     run: Run,
     owner_key: SigningKey,
     participants: Sequence[InheritedParticipant],
+    actions: Sequence[Action] = (),
 ) -> None:
-    """Each probation takes one order number, from 1 on."""
+    """Each probation takes one order number, from 1 on, and then each of `actions`."""
     invites, numbers = [], count(1)
     for item in participants:
         order = None
@@ -49,8 +50,12 @@ def write_inherited_invites(
             order = owner_key.sign(run.run_id, Order(next(numbers), action))
         invite = owner_key.sign(run.run_id, item.invite)
         invites.append(InheritedInvite(invite, item.public_key, order))
+    orders = [owner_key.sign(run.run_id, Order(next(numbers), item)) for item in actions]
     for holder in _list_invite_holders(directory, run):
-        holder.write_inherited_invites(invites)
+        if invites:
+            holder.write_inherited_invites(invites)
+        if orders:
+            holder.write_initial_orders(orders)
 
 
 def _read_inherited_participants(owner: Owner) -> list[InheritedParticipant]:
@@ -75,27 +80,34 @@ def _list_revoked_indexes(orders: Sequence[Signed[Order]]) -> set[int]:
     return indexes
 
 
-async def fetch_inherited_participants(
-    session: Session, owner: Owner, orders: Sequence[Signed[Order]]
+def select_participants(
+    owner: Owner,
+    enrolled: Iterable[tuple[Enrollment, ParticipantReply]],
+    orders: Sequence[Signed[Order]],
 ) -> list[InheritedParticipant]:
     """Return those that are neither revoked nor convicted, also if they have not followed yet."""
-
-    async def fetch_participant(reply: ParticipantReply) -> InheritedParticipant:
-        enrollment = await fetch_enrollment(Reader(session), reply.participant_index)
-        invite = verify_enrollment(owner.run, enrollment)
-        return InheritedParticipant(invite, enrollment.public_key, reply.probation_count)
-
     participants: dict[int, InheritedParticipant] = {
         item.invite.participant_index: item for item in _read_inherited_participants(owner)
     }
-    barred_indexes, offset = _list_revoked_indexes(orders), 0
-    while page := (
-        await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=offset))
-    ).participants:
-        offset += len(page)
-        barred_indexes.update(
-            item.participant_index for item in page if item.is_revoked or item.conviction
+    barred_indexes = _list_revoked_indexes(orders)
+    for enrollment, reply in enrolled:
+        if reply.is_revoked or reply.conviction:
+            barred_indexes.add(reply.participant_index)
+        participants[reply.participant_index] = InheritedParticipant(
+            verify_enrollment(owner.run, enrollment), enrollment.public_key, reply.probation_count
         )
-        for item in await run_concurrently(map(fetch_participant, page)):
-            participants[item.invite.participant_index] = item
     return [participants[index] for index in sorted(participants.keys() - barred_indexes)]
+
+
+async def fetch_inherited_participants(
+    session: Session, owner: Owner, orders: Sequence[Signed[Order]]
+) -> list[InheritedParticipant]:
+    enrolled: list[tuple[Enrollment, ParticipantReply]] = []
+    while page := (
+        await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=len(enrolled)))
+    ).participants:
+        enrollments = await run_concurrently(
+            fetch_enrollment(Reader(session), item.participant_index) for item in page
+        )
+        enrolled += zip(enrollments, page, strict=True)
+    return select_participants(owner, enrolled, orders)

@@ -197,9 +197,11 @@ async def issue_actions(
         session.transport.credential = format_credential(owner.run.run_id, OWNER_INDEX, owner.key)
     last_number = await skip_used_numbers(session, owner)
     # A replica that lacks these would let the next order supersede them.
-    for invite in NodeDirectory(owner.directory.owner_path).read_inherited_invites().values():
-        if invite.probation_order and invite.probation_order.body.sequence_number > last_number:
-            await confirm_order(session, invite.probation_order)
+    holder = NodeDirectory(owner.directory.owner_path)
+    probations = (item.probation_order for item in holder.read_inherited_invites().values())
+    for inherited in (*filter(None, probations), *holder.read_initial_orders(owner.run)):
+        if inherited.body.sequence_number > last_number:
+            await confirm_order(session, inherited)
     orders: list[Signed[Order]] = []
     for action in actions:
         with _report_applied_orders(orders):

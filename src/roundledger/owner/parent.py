@@ -21,6 +21,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
+from roundledger.protocol.orders import Action
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.aggregation import StripeState
@@ -142,10 +143,12 @@ class ParentCheckpoint(ParentRun):
     weights: NDArray[np.int32]
     urls: tuple[str, ...]
     ancestry: Ancestry = field(default_factory=Ancestry)
-    # The remaining fields are set only when the owner hands a run over.
+    # The remaining fields are set only when the owner hands a run over or restores it.
     optimizer_rows: NDArray[np.int16] | None = None
     step_count: int = 0
     participants: Sequence[InheritedParticipant] = ()
+    # The new run's first orders.
+    actions: Sequence[Action] = ()
 
     def build_stripe(self, recipe: Recipe, stripe_index: int) -> NDArray[np.int32] | StripeState:
         bounds = slice(*recipe.stripe_bounds[stripe_index : stripe_index + 2])

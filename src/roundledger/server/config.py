@@ -11,10 +11,11 @@ from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import Record, Unsigned
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import KeySeed, SigningKey
+from roundledger.protocol.signatures import KeySeed, Signed, SigningKey, verify_signature
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.health.settings import HealthSettings
 from roundledger.server.referee.settings import RefereeSettings
@@ -30,6 +31,7 @@ from roundledger.storage.settings_files import format_settings, read_settings
 
 MANIFEST_FILE = "manifest.bin"
 INVITES_FILE = "keys/invites.bin"
+INITIAL_ORDERS_FILE = "keys/initial-orders.bin"
 SERVER_IDENTITY_FILE = "keys/server.pem"
 
 
@@ -132,6 +134,21 @@ class NodeDirectory:
             return {}
         invites = read_record_file(path, "invites", list[InheritedInvite], is_secret=True)
         return {item.invite.body.participant_index: item for item in invites}
+
+    def write_initial_orders(self, orders: list[Signed[Order]]) -> None:
+        write_record_file(self.path / INITIAL_ORDERS_FILE, "initial-orders", orders)
+
+    def read_initial_orders(self, run: Run) -> list[Signed[Order]]:
+        """Return the orders that `run` starts with, after the probations of inherited invites."""
+        if not (path := self.path / INITIAL_ORDERS_FILE).exists():
+            return []
+        orders = read_record_file(path, "initial-orders", list[Signed[Order]])
+        try:
+            for order in orders:
+                verify_signature(run.run_id, order, run.manifest.owner_key)
+        except VerificationError:  # The directory was installed over an earlier run's.
+            return []
+        return orders
 
     def read_peer_identity(self, run: Run, node_name: str) -> PeerIdentity:
         identity = read_file(self.peer_identity_path, MAX_RECORD_FILE_BYTES, is_secret=True)

@@ -1,6 +1,6 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol
@@ -9,7 +9,9 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import Service, Transport
+from roundledger.protocol.signatures import Signed
 from roundledger.server.constants import Constants
 from roundledger.server.health.observations import NodeObservations
 from roundledger.server.problems import ProblemRegistry
@@ -38,6 +40,8 @@ class NodeContext:
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
     # By participant index. Only a replica of a successor run has any.
     inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
+    # What a restored run inherits besides. Replicas log them before any enrollment.
+    initial_orders: Sequence[Signed[Order]] = ()
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4

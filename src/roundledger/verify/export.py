@@ -156,6 +156,14 @@ async def _update_directory(
     await asyncio.to_thread(write_index, directory, exporter.snapshots)
 
 
+async def export_dataset(
+    session: Session, directory: ExportDirectory, removed: RemovedChunks
+) -> None:
+    """Complete only the dataset of `directory`, and erase `removed` from it."""
+    for job in _Exporter(session, directory).iterate_dataset_jobs(removed):
+        await job()
+
+
 def _check_directory(root: Path, run: Run) -> None:
     """Raise if an export in `root` could change a file that is not its own."""
     if root.exists() and not root.is_dir():
@@ -241,10 +249,10 @@ class _Exporter:
                     path = find_base_path(self._manifest, lineage, state.final_commit, slot)
                     yield from self._iterate_delta_jobs(path)
         yield partial(asyncio.to_thread, write_convictions, directory, build_conviction_list(state))
-        yield from self._iterate_dataset_jobs(removed)
+        yield from self.iterate_dataset_jobs(removed)
         yield partial(asyncio.to_thread, check_uncertified_entries, directory, state)
 
-    def _iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
+    def iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
         directory, recipe = self._directory, self._manifest.recipe
         path = directory.dataset_path
         if path.is_file() and path.stat().st_size > recipe.dataset.byte_count:

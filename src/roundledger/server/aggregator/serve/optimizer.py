@@ -1,4 +1,4 @@
-"""Serves the two optimizer states that pass between runs: the inherited one and the last one."""
+"""Serves the optimizer states that pass between runs: the inherited one and the final one."""
 
 import asyncio
 from collections.abc import Mapping
@@ -37,11 +37,13 @@ class OptimizerHandler:
         )
         if state.manifest.initial_step_count and request.digest == initial.stripe_optimizers[index]:
             return await self._read_initial(self._files.list_files(index)[-1].path, request)
-        if not state.is_run_complete or request.digest != final.stripe_optimizers[index]:
-            raise NotFoundError("the run neither inherited that optimizer state nor ended with it")
         for held in member.states.list_cached():
-            if held.state.optimizer_digest == request.digest:
+            is_final = held.round_number <= state.final_round
+            if is_final and held.state.optimizer_digest == request.digest:
                 return select_range(request, held.state.to_buffers()[1])
+        # The newest state is always derived, and an earlier one only for a rollback.
+        if state.head_round > state.final_round or request.digest != final.stripe_optimizers[index]:
+            raise NotFoundError("that optimizer state is neither inherited nor final and in memory")
         raise UnavailableError(f"round {state.final_round} of stripe {index} is being rebuilt")
 
     async def _read_initial(self, path: Path, request: ObjectRead) -> ByteRange:

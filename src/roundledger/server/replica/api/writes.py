@@ -80,6 +80,7 @@ class WriteService:
         self._limiter = KeyLimiter(lambda: self._state.position)
         invites = cluster.context.inherited_invites.values()
         self._inherited_orders = [item.probation_order for item in invites if item.probation_order]
+        self._inherited_orders += cluster.context.initial_orders
         self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
 
     async def run(self) -> None:
