@@ -68,9 +68,9 @@ class LocalCluster:
     """An async context manager that starts all nodes, waits until they are ready and stops them.
 
     A node that crashes is restarted. With `ephemeral_ports`, create invitations after entering,
-    because they hold the URLs. With `use_proxies`, all traffic passes through `links`.
-    `node_module` takes the arguments of `roundledger.server.process`. With
-    `tolerates_faults`, nodes that do not become ready are listed in `start_problems`, and the
+    because they hold the URLs. With `use_proxies` or the `machine_rates` of `ClusterLinks`, all
+    traffic passes through `links`. `node_module` takes the arguments of `NODE_MODULE`.
+    With `tolerates_faults`, nodes that do not become ready are listed in `start_problems`, and the
     others keep running.
     """
 
@@ -80,9 +80,11 @@ class LocalCluster:
         *,
         ephemeral_ports: bool = True,
         use_proxies: bool = False,
+        machine_rates: Sequence[float] = (),
         node_module: str = NODE_MODULE,
         tolerates_faults: bool = False,
     ) -> None:
+        use_proxies = use_proxies or bool(machine_rates)
         if use_proxies and not ephemeral_ports:
             raise ConfigurationError("use_proxies=True needs ephemeral_ports=True")
         self.directory = RunDirectory(path)
@@ -97,7 +99,8 @@ class LocalCluster:
         self.start_problems: dict[str, str] = {}
         self._tolerates_faults = tolerates_faults
         self._uses_ephemeral_ports = ephemeral_ports
-        self._links = ClusterLinks(self.directory.logs_path / "proxy.log") if use_proxies else None
+        proxy_log_path = self.directory.logs_path / "proxy.log"
+        self._links = ClusterLinks(proxy_log_path, machine_rates) if use_proxies else None
         self._exit_stack = AsyncExitStack()
 
     @property
@@ -248,10 +251,13 @@ class LocalCluster:
             stack.callback(self._links.close)
         listen_ports = {name: (reserve_port(stack), reserve_port(stack)) for name in self.nodes}
         # The port at which each node is reached, by the name of the source.
-        routes: dict[str, dict[str, int]] = {}
-        for name, (http_port, peer_port) in listen_ports.items():
-            ports = dict.fromkeys(self.nodes, peer_port) | {CLIENTS: http_port}
-            routes[name] = self._links.start_proxy(name, ports) if self._links else ports
+        routes = {
+            name: dict.fromkeys(self.nodes, peer_port) | {CLIENTS: http_port}
+            for name, (http_port, peer_port) in listen_ports.items()
+        }
+        if self._links:
+            routes = self._links.start_proxies(routes)
+        for name, (http_port, _) in listen_ports.items():
             origin = f"{self.nodes[name].scheme}://127.0.0.1"
             self.node_urls[name] = f"{origin}:{routes[name][CLIENTS]}"
             self.transport.node_urls[name] = f"{origin}:{http_port}"
@@ -260,8 +266,6 @@ class LocalCluster:
             self.nodes[name].addresses = Addresses(
                 f"127.0.0.1:{http_port}", f"127.0.0.1:{peer_port}", peers, self.node_urls
             )
-        if self._links:
-            self._links.apply_conditions()
         stack.enter_context(self.directory.publish_ephemeral_urls(self.node_urls))
 
     def _detach_processes(self, node_names: Sequence[str]) -> list[ChildProcess]:

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from roundledger.harness.processes import ChildProcess, start_child
-from roundledger.harness.proxy import LinkConditions, ProxyRoute
+from roundledger.harness.proxy import LinkConditions, ProxyRoute, SharedLink
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 
 # Stands for all clients together wherever a node name is expected.
@@ -21,34 +21,59 @@ CLIENTS = "clients"
 @dataclass(frozen=True)
 class _Proxy:
     process: ChildProcess
-    # The listener's descriptor and the target port, by the name of the source.
-    links: dict[str, tuple[int, int]]
+    # The listener's descriptor and the target port, by the names of the source and the target.
+    links: dict[tuple[str, str], tuple[int, int]]
+
+
+def parse_machine_index(node_name: str) -> int:
+    """Machine i holds node i of each role."""
+    return int(node_name.rpartition("-")[2])
 
 
 class ClusterLinks:
-    """Each node has its own proxy process, so that a busy caller does not stall the links."""
+    """`machine_rates` limits each direction of each machine's link, in bytes per second.
 
-    def __init__(self, log_path: Path) -> None:
+    Without it, each node has its own proxy process, so that a busy caller does not stall the links.
+    """
+
+    def __init__(self, log_path: Path, machine_rates: Sequence[float] = ()) -> None:
         self._log_path = log_path
-        self._proxies: dict[str, _Proxy] = {}
+        self._machine_rates = machine_rates
+        self._node_names: list[str] = []
+        self._proxies: list[_Proxy] = []
         self._conditions: defaultdict[tuple[str, str], LinkConditions] = defaultdict(LinkConditions)
 
-    def start_proxy(self, node_name: str, target_ports: Mapping[str, int]) -> dict[str, int]:
-        """Return, for each source, a port that forwards to its target port of `node_name`."""
+    def start_proxies(
+        self, target_ports: Mapping[str, Mapping[str, int]]
+    ) -> dict[str, dict[str, int]]:
+        """Return a port that forwards to each of `target_ports`, by node and then by source."""
+        names = self._node_names = list(target_ports)
         with ExitStack() as stack:
             listeners = {
-                source: stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-                for source in target_ports
+                (source, name): stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+                for name in names
+                for source in target_ports[name]
             }
-            process = start_child(
-                "roundledger.harness.proxy",
-                log_path=self._log_path,
-                use_pipes=True,
-                pass_descriptors=[listener.fileno() for listener in listeners.values()],
-            )
-            links = {name: (listeners[name].fileno(), port) for name, port in target_ports.items()}
-            self._proxies[node_name] = _Proxy(process, links)
-            return {source: listener.getsockname()[1] for source, listener in listeners.items()}
+            for group in [names] if self._machine_rates else [[name] for name in names]:
+                links = {
+                    (source, name): (listeners[source, name].fileno(), port)
+                    for name in group
+                    for source, port in target_ports[name].items()
+                }
+                process = start_child(
+                    "roundledger.harness.proxy",
+                    log_path=self._log_path,
+                    use_pipes=True,
+                    pass_descriptors=[descriptor for descriptor, _ in links.values()],
+                )
+                self._proxies.append(_Proxy(process, links))
+            for link in itertools.permutations((*names, CLIENTS), 2):
+                self._conditions[link] = LinkConditions(shared_links=self._list_shared_links(*link))
+            self.apply_conditions()
+            return {
+                name: {source: listeners[source, name].getsockname()[1] for source in sources}
+                for name, sources in target_ports.items()
+            }
 
     def partition(self, *sides: Sequence[str]) -> None:
         """Block both directions between different sides. Names on no side are unaffected."""
@@ -58,7 +83,7 @@ class ClusterLinks:
 
     def isolate(self, *node_names: str) -> None:
         """Cut `node_names` off from all other nodes and from clients, but not from each other."""
-        others = [name for name in (*self._proxies, CLIENTS) if name not in node_names]
+        others = [name for name in (*self._node_names, CLIENTS) if name not in node_names]
         self.partition(node_names, others)
 
     def set_blocked_links(self, links: Collection[tuple[str, str]]) -> None:
@@ -85,26 +110,37 @@ class ClusterLinks:
 
     def apply_conditions(self) -> None:
         """Send the current conditions to all proxies, and wait until they are in effect."""
-        for name, proxy in self._proxies.items():
+        for proxy in self._proxies:
             routes = [
                 ProxyRoute(*link, self._conditions[source, name], self._conditions[name, source])
-                for source, link in proxy.links.items()
+                for (source, name), link in proxy.links.items()
             ]
             proxy.process.stdin.write(msgspec.json.encode(routes) + b"\n")
             proxy.process.stdin.flush()
-        for name, proxy in self._proxies.items():
+        for proxy in self._proxies:
             if not proxy.process.stdout.readline():
-                raise RoundledgerError(f"the proxy of {name} exited; see {self._log_path}")
+                raise RoundledgerError(f"a proxy exited; see {self._log_path}")
 
     def close(self) -> None:
-        for proxy in self._proxies.values():
+        for proxy in self._proxies:
             proxy.process.kill()
             proxy.process.stdin.close()
             proxy.process.stdout.close()
 
+    def _list_shared_links(self, source: str, target: str) -> tuple[SharedLink, ...]:
+        """Machines beyond `machine_rates` have its last rate. Local traffic uses no link."""
+        rates, ends = self._machine_rates, {"out": source, "in": target}
+        indexes = {key: parse_machine_index(name) for key, name in ends.items() if name != CLIENTS}
+        if not rates or indexes.get("out") == indexes.get("in"):
+            return ()
+        return tuple(
+            SharedLink(f"machine-{index} {direction}", rates[min(index, len(rates) - 1)])
+            for direction, index in indexes.items()
+        )
+
     def _change_links(self, links: Iterable[tuple[str, str]], **changes: object) -> None:
         for link in links:
-            if unknown_names := set(link) - {*self._proxies, CLIENTS}:
+            if unknown_names := set(link) - {*self._node_names, CLIENTS}:
                 raise ConfigurationError(f"the cluster has no node {min(unknown_names)!r}")
             self._conditions[link] = msgspec.structs.replace(self._conditions[link], **changes)
         self.apply_conditions()

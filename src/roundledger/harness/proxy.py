@@ -1,4 +1,4 @@
-"""A process that forwards every TCP link into one node, under conditions that can change.
+"""A process that forwards every TCP link into some nodes, under conditions that can change.
 
 It reads one JSON list of `ProxyRoute` per line of standard input, and acknowledges each with an
 empty line. A blocked direction holds its bytes and its close until it is unblocked, which is
@@ -10,6 +10,7 @@ import socket
 import sys
 from collections import deque
 from contextlib import closing, suppress
+from functools import cache
 from typing import cast
 
 import msgspec
@@ -20,14 +21,33 @@ from roundledger.network.bandwidth import MIN_CHUNK_BYTES, BandwidthLimit
 _RECEIVE_BUFFER_BYTES = 128 * 1024
 # Bounds the bytes in flight on a delayed link, as a TCP window does.
 _MAX_QUEUED_CHUNKS = 64
+# On a shared link, a connection's buffer holds this much time of it, within these bounds. That
+# is also its turn, so connections get equal shares, and a sender soon feels a full link.
+_SHARED_BUFFER_SECONDS = 0.002
+_MIN_SHARED_BUFFER_BYTES = 8 * 1024
+# Ethernet's. Loopback's own segments would not fit such a buffer.
+_SHARED_SEGMENT_BYTES = 1448
+
+
+class SharedLink(msgspec.Struct, frozen=True):
+    """One direction of a machine's link. All connections of this process that name it share it."""
+
+    name: str
+    bytes_per_second: float
+
+
+@cache
+def _get_shared_limit(link: SharedLink) -> BandwidthLimit:
+    return BandwidthLimit(link.bytes_per_second)
 
 
 class LinkConditions(msgspec.Struct, frozen=True):
-    """The conditions of one direction. The bandwidth cap applies to each connection."""
+    """The conditions of one direction. `bytes_per_second` applies to each connection."""
 
     is_blocked: bool = False
     delay_ms: float = 0
     bytes_per_second: float | None = None
+    shared_links: tuple[SharedLink, ...] = ()
 
 
 _UNIMPAIRED = LinkConditions()
@@ -53,6 +73,16 @@ class _Direction:
         else:
             self.unblocked.set()
 
+    def limit_buffer(self, source: socket.socket) -> None:
+        """An autotuned buffer grows to megabytes: seconds of queueing on a capped link."""
+        buffer_bytes = _RECEIVE_BUFFER_BYTES
+        with suppress(OSError):
+            if rates := [link.bytes_per_second for link in self.conditions.shared_links]:
+                turn_bytes = int(min(rates) * _SHARED_BUFFER_SECONDS)
+                buffer_bytes = min(buffer_bytes, max(_MIN_SHARED_BUFFER_BYTES, turn_bytes))
+                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SHARED_SEGMENT_BYTES)
+            source.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes)
+
 
 class _Forwarder(asyncio.Protocol):
     """One socket of a proxied connection. What it receives travels in `direction` to its peer.
@@ -76,21 +106,15 @@ class _Forwarder(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.connected.set()
-        # An autotuned buffer grows to megabytes: seconds of queueing on a capped link.
-        with suppress(OSError):
-            transport.get_extra_info("socket").setsockopt(
-                socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES
-            )
 
     def data_received(self, data: bytes) -> None:
         conditions = self._direction.conditions
         if self._peer and not self._chunks and conditions == _UNIMPAIRED:
             self._peer._write_chunk(data)
-        elif conditions.bytes_per_second:
-            self._limit.bytes_per_second = conditions.bytes_per_second
+        elif limits := self._list_limits(conditions):
             for offset in range(0, len(data), MIN_CHUNK_BYTES):
                 chunk = data[offset : offset + MIN_CHUNK_BYTES]
-                pacing_seconds = self._limit.reserve_delay(len(chunk))
+                pacing_seconds = max(limit.reserve_delay(len(chunk)) for limit in limits)
                 self._queue_chunk(chunk, pacing_seconds)
             self._set_paced(True)
             asyncio.get_running_loop().call_later(pacing_seconds, self._set_paced, False)
@@ -126,6 +150,13 @@ class _Forwarder(asyncio.Protocol):
                 if not self._chunks:
                     self._has_chunks.clear()
                 self._apply_backpressure()
+
+    def _list_limits(self, conditions: LinkConditions) -> list[BandwidthLimit]:
+        limits = list(map(_get_shared_limit, conditions.shared_links))
+        if conditions.bytes_per_second:
+            self._limit.bytes_per_second = conditions.bytes_per_second
+            limits.append(self._limit)
+        return limits
 
     def _queue_chunk(self, chunk: bytes, pacing_seconds: float = 0) -> None:
         delay_seconds = pacing_seconds + self._direction.conditions.delay_ms / 1000
@@ -168,6 +199,8 @@ class LinkProxy:
         self._from_target.apply_conditions(from_target)
 
     async def start_server(self, listener: socket.socket) -> asyncio.Server:
+        """Call `apply_conditions` first, because the shared links determine the buffers."""
+        self._to_target.limit_buffer(listener)
         return await asyncio.get_running_loop().create_server(
             self._accept_connection, sock=listener, backlog=socket.SOMAXCONN
         )
@@ -182,11 +215,16 @@ class LinkProxy:
     async def _forward_connection(self, source: _Forwarder) -> None:
         await source.connected.wait()
         await self._to_target.unblocked.wait()
+        loop, target_socket = asyncio.get_running_loop(), socket.socket(proto=socket.IPPROTO_TCP)
+        target_socket.setblocking(False)
+        self._from_target.limit_buffer(target_socket)
         try:
-            _, target = await asyncio.get_running_loop().create_connection(
-                lambda: _Forwarder(self._from_target), "127.0.0.1", self._target_port
+            await loop.sock_connect(target_socket, ("127.0.0.1", self._target_port))
+            _, target = await loop.create_connection(
+                lambda: _Forwarder(self._from_target), sock=target_socket
             )
         except OSError:
+            target_socket.close()
             await self._from_target.unblocked.wait()
             source.transport.abort()
             return
@@ -198,10 +236,11 @@ async def _serve_routes() -> None:
     servers = []
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
         for route in msgspec.json.decode(line, type=list[ProxyRoute]):
-            if route.descriptor not in proxies:
-                proxy = proxies[route.descriptor] = LinkProxy(route.target_port)
+            is_new = route.descriptor not in proxies
+            proxy = proxies.setdefault(route.descriptor, LinkProxy(route.target_port))
+            proxy.apply_conditions(route.to_target, route.from_target)
+            if is_new:
                 servers.append(await proxy.start_server(socket.socket(fileno=route.descriptor)))
-            proxies[route.descriptor].apply_conditions(route.to_target, route.from_target)
         print(flush=True)
 
 

@@ -16,7 +16,7 @@ from typing import Any
 
 from roundledger.concurrency import run_concurrently
 from roundledger.harness.cluster import NODE_MODULE, LocalCluster
-from roundledger.harness.links import CLIENTS
+from roundledger.harness.links import CLIENTS, parse_machine_index
 from roundledger.harness.loadtest import faulty_machine, paced_referee
 from roundledger.harness.loadtest.faulty_machine import MachineConditions, write_conditions
 from roundledger.harness.loadtest.scenario import Fault, FaultKind, Scenario
@@ -48,7 +48,7 @@ def build_target_table(node_names: Sequence[str], leader_index: int) -> dict[str
     table = {"all": list(node_names)}
     for name in node_names:
         table[name] = [name]
-        table.setdefault(f"machine-{_parse_node_index(name)}", []).append(name)
+        table.setdefault(f"machine-{parse_machine_index(name)}", []).append(name)
     replica_count = sum(name.startswith("replica") for name in node_names)
     for offset in range(replica_count):
         index = (leader_index + offset) % replica_count
@@ -60,10 +60,6 @@ def build_target_table(node_names: Sequence[str], leader_index: int) -> dict[str
     return table
 
 
-def _parse_node_index(node_name: str) -> int:
-    return int(node_name.rpartition("-")[2])
-
-
 class NodeFaults:
     """Creates `cluster`, with proxies and with wrapped nodes only if the faults need them."""
 
@@ -72,6 +68,7 @@ class NodeFaults:
         self.cluster = LocalCluster(
             run_directory,
             use_proxies=bool(kinds & LINK_KINDS),
+            machine_rates=scenario.list_machine_rates(),
             node_module=faulty_machine.__name__ if kinds & MACHINE_KINDS else NODE_MODULE,
         )
         for name in NodeRole.REFEREE.select_names(self.cluster.nodes):
@@ -89,7 +86,7 @@ class NodeFaults:
     async def resolve_targets(self, targets: Sequence[str]) -> list[str]:
         leader_index = 0
         if any(target.startswith(("leader", "follower", "minority")) for target in targets):
-            leader_index = _parse_node_index(await self.cluster.find_leader())
+            leader_index = parse_machine_index(await self.cluster.find_leader())
         table = build_target_table(list(self.cluster.nodes), leader_index)
         return list(dict.fromkeys(name for target in targets for name in table[target]))
 

@@ -77,6 +77,8 @@ def run_scenario(
     node_faults = None
     if is_cluster_running:
         check_targets(scenario, ())
+        if scenario.list_machine_rates():
+            raise ConfigurationError("--attach cannot apply server_bytes_per_second; remove it")
         owner = Owner(directory)
     else:
         cluster_settings = replace(scenario.run.cluster, machines=())

@@ -200,6 +200,8 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
     stall_timeout_seconds: Seconds | None = None
     # The time of one execution on a referee. Default: that of the fastest group of hosts.
     referee_compute_seconds: Delay | None = None
+    # Each direction of every machine's link, or one value per machine. The last one repeats.
+    server_bytes_per_second: Bandwidth | tuple[Bandwidth, ...] = ()
 
     def __post_init__(self) -> None:
         if self.run.rounds.last_round is None:
@@ -227,6 +229,10 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
         if self.referee_compute_seconds is None:
             return min(self.get_compute_seconds(item) for item in self.participants if item.is_host)
         return self.referee_compute_seconds
+
+    def list_machine_rates(self) -> tuple[float, ...]:
+        rates = self.server_bytes_per_second
+        return rates if isinstance(rates, tuple) else (rates,)
 
     def count_initial_hosts(self) -> int:
         return sum(g.count for g in self.participants if g.is_host and g.join_round == 1)
