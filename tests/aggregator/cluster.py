@@ -39,7 +39,10 @@ from tests.simulation.network import SimulatedNetwork
 from tests.support.runs import TEST_TEXT, build_test_run
 
 SETTINGS = AggregatorSettings(
-    min_free_bytes=0, scrub_interval_ms=5_000, archive_durability_ms=2 * SYNC_DELAY_MS
+    min_free_bytes=0,
+    scrub_interval_ms=5_000,
+    archive_durability_ms=2 * SYNC_DELAY_MS,
+    is_archive_replicated=True,
 )
 
 
@@ -175,6 +178,7 @@ class Cluster:
         stripe_groups=((0, 1, 2),),
         screen_count=0,
         archive=None,
+        backup_bucket=None,
         policy=POLICY,
         **settings,
     ):
@@ -188,6 +192,7 @@ class Cluster:
         )
         self.recipe = self.keyed_run.run.manifest.recipe
         self.stripe_groups, self.archive = stripe_groups, archive
+        self.backup_bucket = backup_bucket
         self.settings = replace(SETTINGS, **settings)
         self.network = SimulatedNetwork(self.loop)
         self.attach_replica(ScriptedReplica(self.keyed_run, host_count))
@@ -231,7 +236,8 @@ class Cluster:
             file_system_id=self.file_system_id,
         )
         self.problems[index] = context.problems
-        node = self.nodes[index] = Aggregator(context, self.settings, TEST_TEXT, None, self.archive)
+        archives = self.archive, self.backup_bucket
+        node = self.nodes[index] = Aggregator(context, self.settings, TEST_TEXT, None, *archives)
         process = self.processes[index] = self.loop.create_process(name)
         self.network.attach(name, node.service, process)
         process.start(node.run())

@@ -13,6 +13,11 @@ from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.repair import archive_scrubber, archiver, compaction
 from roundledger.server.aggregator.store import archived_rounds
+from roundledger.server.aggregator.store.archive import (
+    BrokenObjectError,
+    ColdObjectError,
+    VersionsKeptError,
+)
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.storage.snapshot import write_snapshot
@@ -20,7 +25,7 @@ from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.simulation.loop import wait_until
 
 
-def fail_reads(archive, keys):
+def fail_reads(archive, keys, error_type=BrokenObjectError):
     """Keep the objects' metadata, and fail their reads until they are written again."""
     read_object, inspect_object, write_object = (
         archive.read_object,
@@ -31,7 +36,7 @@ def fail_reads(archive, keys):
     async def read_or_fail(read, key, *arguments):
         value = await read(key, *arguments)
         if key in keys:
-            raise UnavailableError("the body ended early")
+            raise error_type("the read has failed")
         return value
 
     async def write_and_heal(key, data):
@@ -46,13 +51,6 @@ def fail_reads(archive, keys):
 def reduce_block_size(monkeypatch, byte_count):
     for module in archived_rounds, archive_scrubber, archiver, compaction:
         monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", byte_count, raising=False)
-
-    async def find_whole_index(archive, round_number):
-        """The same constant bounds the index object."""
-        data = await archive.client.read_object(archive.format_key(round_number, "index"), 2**20)
-        return data and archived_rounds.decode(data[32:], FinalIndex)
-
-    monkeypatch.setattr(archived_rounds.ArchivedRounds, "find_index", find_whole_index)
 
 
 def refuse_reexecutions(cluster, host_indexes):
@@ -91,6 +89,50 @@ async def test_an_object_that_stays_unreadable_is_restored(object_name):
         await cluster.check_all_rounds(index)
 
 
+@pytest.mark.parametrize(
+    ("error_type", "code"),
+    [(ColdObjectError, "archive_cold"), (UnavailableError, "archive_unavailable")],
+)
+@run_simulated
+async def test_an_object_that_the_store_refuses_is_not_lost(error_type, code):
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_until_archived()
+    refused_keys = {key for key in archive.objects if "/stripe-" in key}
+    fail_reads(archive, keys := set(refused_keys), error_type)
+    await cluster.run_rounds(2, is_finalized=True)
+    await asyncio.sleep(300)
+    await cluster.wait_until_archived()
+    assert keys == refused_keys
+    assert not sum_metric(cluster, "archive_lost_objects_total")
+    assert not sum_metric(cluster, "reexecuted_updates_total")
+    assert code in cluster.list_problems(0)
+    keys.clear()
+    await asyncio.sleep(60)
+    assert not cluster.list_problems(0)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_versions_that_a_bucket_keeps_are_reported_and_delay_nothing():
+    cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
+    delete_object = cluster.archive.delete_object
+
+    async def keep_versions(key):
+        await delete_object(key)
+        raise VersionsKeptError("the versions are locked")
+
+    cluster.archive.delete_object = keep_versions
+    await cluster.run_rounds(2, is_finalized=True)
+    summary, *others = cluster.replica.round_replies[1]
+    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *others
+    cluster.restart_nodes()
+    await asyncio.sleep(60)
+    assert cluster.list_problems(0) == ["archive_keeps_versions"]
+    assert not sum_metric(cluster, "unarchived_final_rounds")
+
+
 @pytest.mark.parametrize("accepts_writes", [False, True])
 @run_simulated
 async def test_an_outage_is_not_a_loss(accepts_writes):
@@ -100,7 +142,7 @@ async def test_an_outage_is_not_a_loss(accepts_writes):
     await cluster.wait_until_archived()
 
     async def fail_read(*_):
-        raise UnavailableError("the data servers are down")
+        raise BrokenObjectError("the data servers are down")
 
     if accepts_writes:
         archive.read_object = archive.inspect_object = fail_read

@@ -11,9 +11,15 @@ HOST_COUNT, PARAMETER_COUNT = 12, 4000
 
 
 @pytest.mark.parametrize("capacity_rounds", [5, 7])
+@pytest.mark.parametrize("has_second_bucket", [False, True])
 @run_simulated
-async def test_a_short_shared_disk_only_delays_rounds_even_through_a_rollback(capacity_rounds):
-    cluster = Cluster(HOST_COUNT, PARAMETER_COUNT, archive=create_archive(), cache_bytes=1)
+async def test_a_short_shared_disk_only_delays_rounds_even_through_a_rollback(
+    capacity_rounds, has_second_bucket
+):
+    bucket = create_archive() if has_second_bucket else None
+    cluster = Cluster(
+        HOST_COUNT, PARAMETER_COUNT, archive=create_archive(), backup_bucket=bucket, cache_bytes=1
+    )
     capacity_bytes = capacity_rounds * HOST_COUNT * PARAMETER_COUNT * len(cluster.disks)
     cluster.file_system_id = "shared"
     for disk in cluster.disks:

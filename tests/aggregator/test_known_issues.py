@@ -15,13 +15,12 @@ from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
     RequestError,
-    UnavailableError,
 )
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.dataset import count_chunks, hash_chunk
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_equivocation import CHEATER, send_future_headers
 from tests.client.scenarios import (
@@ -39,23 +38,6 @@ async def check_replay_inputs(cluster):
         await cluster.call(0, GET_SUM, ObjectRead(0, 1, digest))
         return
     await cluster.check_updates(0, 1)
-
-
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a short disk deletes backups")
-@run_simulated
-async def test_missed_fakes_outlive_full_disks_together_with_a_loss_in_the_archive():
-    cluster = await Cluster(archive=create_archive()).start()
-    refuse_reexecutions(cluster, {0, 1})
-    await cluster.run_rounds(1, is_finalized=True)
-    await cluster.wait_until_archived()
-    for disk in cluster.disks:
-        disk.get_free_bytes = lambda: 0
-    await asyncio.sleep(10)
-    cluster.archive.objects.clear()
-    for disk in cluster.disks:
-        del disk.get_free_bytes
-    await asyncio.sleep(60)
-    await check_replay_inputs(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="release 0.2.0 kept no sum")

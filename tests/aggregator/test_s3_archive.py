@@ -8,6 +8,11 @@ from urllib3.exceptions import SSLError
 
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.store.archive import (
+    BrokenObjectError,
+    ColdObjectError,
+    ThrottledError,
+)
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.storage.local_files import write_file
@@ -27,18 +32,31 @@ async def read_from_fixed_server(directory, status, body, missing_bytes=0):
         return await archive.read_object("key", ARCHIVE_BLOCK_BYTES)
 
 
+def format_error(code):
+    return f"<Error><Code>{code}</Code></Error>".encode()
+
+
 @pytest.mark.parametrize(
-    ("status", "body", "missing_bytes"),
+    ("status", "body", "missing_bytes", "error_type"),
     [
-        (403, b"<html><hr></html>", 0),
-        (503, b"upstream connect error", 0),
-        (404, b"<Error><Code>NoSuchBucket</Code></Error>", 0),
-        (200, b"truncated", 1),
+        (403, b"<html><hr></html>", 0, UnavailableError),
+        (403, format_error("AccessDenied"), 0, UnavailableError),
+        (400, format_error("KMS.DisabledException"), 0, UnavailableError),
+        (500, b"<html>a proxy's error</html>", 0, UnavailableError),
+        (503, b"upstream connect error", 0, UnavailableError),
+        (404, format_error("NoSuchBucket"), 0, UnavailableError),
+        (403, format_error("InvalidObjectState"), 0, ColdObjectError),
+        (503, format_error("SlowDown"), 0, ThrottledError),
+        (500, format_error("InternalError"), 0, BrokenObjectError),
+        (200, b"truncated", 1, BrokenObjectError),
     ],
 )
-def test_failed_read_is_unavailable(tmp_path, status, body, missing_bytes):
-    with pytest.raises(UnavailableError):
+def test_only_missing_bytes_make_an_object_broken(
+    tmp_path, status, body, missing_bytes, error_type
+):
+    with pytest.raises(UnavailableError) as raised:
         asyncio.run(read_from_fixed_server(tmp_path, status, body, missing_bytes))
+    assert raised.type is error_type
 
 
 def test_tls_error_within_the_body_is_unavailable(tmp_path):

@@ -32,9 +32,15 @@ async def test_recomputed_rounds_fit_where_their_abandoned_uploads_were():
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("has_second_bucket", [False, True])
 @run_simulated
-async def test_a_returning_archive_frees_a_disk_without_a_free_byte(is_restarted):
-    cluster = await Cluster(HOST_COUNT, 4000, archive=create_archive()).start()
+async def test_a_returning_archive_frees_a_disk_without_a_free_byte(
+    is_restarted, has_second_bucket
+):
+    bucket = create_archive() if has_second_bucket else None
+    cluster = await Cluster(
+        HOST_COUNT, 4000, archive=create_archive(), backup_bucket=bucket
+    ).start()
     with cluster.archive.fail_requests(Random(1)):
         await cluster.run_rounds(ROUND_COUNT, is_finalized=True)
         await asyncio.sleep(10)

@@ -150,6 +150,24 @@ def test_only_a_missing_key_reads_as_absent(archive_settings, tmp_path):
     asyncio.run(check_archive())
 
 
+def test_a_deletion_frees_a_versioned_bucket(archive_settings, tmp_path):
+    client, bucket = create_s3_client(archive_settings), "versioned"
+    client.create_bucket(Bucket=bucket)
+    client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+
+    async def delete_versions():
+        archive = S3Archive(replace(archive_settings, bucket=bucket), tmp_path)
+        for key in "key", "key", "key-2":
+            await archive.write_object(key, b"content")
+        await archive.delete_object("key")
+        assert await archive.list_keys("key") == ["key-2"]
+
+    asyncio.run(delete_versions())
+    listing = client.list_object_versions(Bucket=bucket)
+    assert [item["Key"] for item in listing["Versions"]] == ["key-2"]
+    assert not listing.get("DeleteMarkers")
+
+
 def test_an_archived_run_that_lost_objects_and_a_disk_exports_and_replays(
     archive_settings, tmp_path
 ):

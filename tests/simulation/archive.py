@@ -1,7 +1,10 @@
 """An object store that acknowledges and serves a write before it is durable, and its faults."""
 
 import asyncio
+import dataclasses
 from contextlib import contextmanager
+
+from msgspec.structs import replace
 
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.replies import UnavailableError
@@ -52,9 +55,15 @@ class SimulatedArchive:
             self.objects[key] = bytes(data)
             self._sync_times[key] = self._loop.get_true_time() + self._sync_delay_ms / 1000
 
+    async def list_keys(self, prefix):
+        await self._wait_for_reply()
+        return sorted(key for key in self.objects if key.startswith(prefix))
+
     def is_durable(self, data):
+        """Only a stripe's objects count. A copy of the ledger replaces no replica's disk."""
         return any(
-            data in content and self._is_synced(key) for key, content in self.objects.items()
+            "/stripe-" in key and data in content and self._is_synced(key)
+            for key, content in self.objects.items()
         )
 
     def lose_power(self, random):
@@ -91,7 +100,32 @@ async def cut_archive_power(injector):
     names = simulation.node_names if random.random() < 0.5 else []
     injector.record_fault("archive_power_loss", names)
     simulation.archive.lose_power(random)
+    if simulation.backup_archive:
+        simulation.backup_archive.lose_power(random)
     injector.kill_processes(names, loses_power=True)
     with simulation.archive.fail_requests(random):
         await injector.hold_fault()
     injector.start_processes(names)
+
+
+async def stop_backup_archive(injector):
+    injector.record_fault("backup_archive_outage")
+    with injector.simulation.backup_archive.fail_requests(injector.random):
+        await injector.hold_fault()
+
+
+def draw_backup_policy(configuration, random):
+    """A short disk may evict its backups after a second copy, by declaration, or never."""
+    if not configuration.has_archive:
+        return configuration
+    policy = random.choice(["second_bucket", "second_bucket", "replicated", "none"])
+    settings = replace(
+        configuration.aggregator_settings, is_archive_replicated=policy == "replicated"
+    )
+    return dataclasses.replace(
+        configuration, has_backup_archive=policy == "second_bucket", aggregator_settings=settings
+    )
+
+
+def list_backup_faults(configuration):
+    return [stop_backup_archive] * configuration.has_backup_archive

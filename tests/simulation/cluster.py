@@ -60,7 +60,7 @@ class SimulatedCluster:
         self.replica_settings = ReplicaSettings()
         self.aggregator_settings = AggregatorSettings()
         self.referee_settings = RefereeSettings()
-        self.archive = None
+        self.archive = self.backup_archive = None
         manifest = self.run.manifest
         node_counts = {
             NodeRole.REPLICA: len(manifest.replica_keys),
@@ -146,7 +146,8 @@ class SimulatedCluster:
             keys = [keyed_run.replica_keys[index]]
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
-            return Aggregator(context, self.aggregator_settings, keyed_run.text, None, self.archive)
+            archives = self.archive, self.backup_archive
+            return Aggregator(context, self.aggregator_settings, keyed_run.text, None, *archives)
         return Referee(context, self.referee_settings, SimulatedConfirmer(self.run.run_id))
 
     def kill_process(self, name, *, loses_power=True):

@@ -114,6 +114,7 @@ class Configuration:
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
     has_archive: bool = False
+    has_backup_archive: bool = False
     archive_sync_delay_ms: int = 0
     # A wrong value goes only into a field whose description matches this regular expression.
     corruption_pattern: str = ""

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from random import Random
 
 from roundledger.consensus.status import ReplicaHealth, ReplicaState
+from tests.simulation.archive import draw_backup_policy, list_backup_faults
 from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
@@ -32,6 +33,7 @@ class Scenario:
         rules_name = rules_name or Random(f"rules-{seed}").choice(DEFAULT_RULES_NAMES)
         configuration = draw_configuration(random, rules_name)
         configuration = self._feature.adjust_configuration(configuration, random)
+        configuration = draw_backup_policy(configuration, Random(f"backups-{seed}"))
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
         self.simulation = Simulation(seed, configuration)
@@ -39,6 +41,7 @@ class Scenario:
         fault_count = random.choice([1, 2, 3, 5, 8, len(all_faults)])
         self._faults = faults or random.sample(all_faults, fault_count)
         self._faults = [*self._faults, *self._feature.faults * len(self._faults)]
+        self._faults += [] if faults else list_backup_faults(configuration)
         self._injector = FaultInjector(self.simulation, random)
 
     def run(self):

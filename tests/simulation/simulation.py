@@ -25,6 +25,7 @@ from tests.client.scenarios import build_decoder_recipe
 from tests.simulation.adversaries import PaceDevice
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
+from tests.simulation.checkers.backups import watch_backups
 from tests.simulation.checkers.monitor import Monitor, is_memory_exhausted
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
@@ -73,8 +74,11 @@ class Simulation(SimulatedCluster):
         self.referee_settings = RefereeSettings(standby_delay_ms=20, records_loss=False)
         if configuration.has_archive:
             self.archive = SimulatedArchive(self.loop, configuration.archive_sync_delay_ms)
+        if configuration.has_backup_archive:
+            self.backup_archive = SimulatedArchive(self.loop, configuration.archive_sync_delay_ms)
         plans = list(enumerate(configuration.participants))
         self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
+        watch_backups(self)
         # Both by process name.
         self.participants_by_name = {}
         self.participant_indexes = {

@@ -6,6 +6,8 @@ Each role imports its own modules, so that a replica never loads NumPy or Numba.
 from dataclasses import replace
 from itertools import islice
 
+from msgspec import structs
+
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
@@ -57,12 +59,14 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
         manifest, directory.get_initial_weights_path, directory.get_initial_optimizer_path
     )
     loader = files if manifest.has_stored_weights else None
-    settings, archive = config.settings.aggregator, None
-    if settings.archive:
+    settings, archives = config.settings.aggregator, []
+    if settings.is_archive_replicated is None:  # The disk was sized for an earlier release.
+        settings = structs.replace(settings, is_archive_replicated=True)
+    for archive_settings in settings.list_archives():
         from roundledger.server.aggregator.store.s3_archive import S3Archive
 
-        archive = S3Archive(settings.archive, directory.path)
-    aggregator = Aggregator(context, settings, dataset, loader, archive)
+        archives.append(S3Archive(archive_settings, directory.path))
+    aggregator = Aggregator(context, settings, dataset, loader, *archives)
     handler = OptimizerHandler(aggregator.members, files)
     aggregator.service.bind(GET_OPTIMIZER, handler.get_optimizer)
     return aggregator

@@ -21,7 +21,9 @@ from roundledger.server.aggregator.repair.abandoned_commits import AbandonedComm
 from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
 from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
 from roundledger.server.aggregator.repair.archiver import Archiver
-from roundledger.server.aggregator.repair.backups import BackupEvictor, scrub_backups
+from roundledger.server.aggregator.repair.backup_uploads import BackupUploader
+from roundledger.server.aggregator.repair.backups import scrub_backups
+from roundledger.server.aggregator.repair.eviction import BackupEvictor
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
 from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
@@ -64,6 +66,7 @@ class SharedComponents:
     pacer: BulkPacer
     space: DiskSpace
     archive: ArchiveClient | None
+    backup_archive: ArchiveClient | None
     load_initial_weights: InitialStripeSource
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal = field(default_factory=ChangeSignal)
@@ -91,7 +94,9 @@ class GroupMember:
         self._shared = shared
         self.peers = peers = PeerGroup(context, stripe.index, stripe.settings.peer_timeout_ms)
 
-        self.store = store = StripeStore(stripe, ledger, context.disk, shared.space, shared.archive)
+        self.store = store = StripeStore(
+            stripe, ledger, context.disk, shared.space, shared.archive, shared.backup_archive
+        )
         self.states = states = StateStore(store, pacer, shared.load_initial_weights)
         self._weights_store = WeightsStore(store)
 
@@ -173,7 +178,10 @@ class GroupMember:
                 tasks.create_task(
                     scrub_backups(store, self.peers, context.random, self._removed_data.scrub_round)
                 )
-                tasks.create_task(BackupEvictor(store, self._removed_data.forget_round).run())
+                evictor = BackupEvictor(store, context.problems, self._removed_data.forget_round)
+                tasks.create_task(evictor.run())
+            if remote := store.remote_backups:
+                tasks.create_task(BackupUploader(store, remote, self._shared.pacer).run())
             if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
                 initial = InitialStateRepairer(store, self.peers, files, context.problems)
                 tasks.create_task(initial.scrub_files())

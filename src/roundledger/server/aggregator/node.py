@@ -59,6 +59,7 @@ class Aggregator:
         dataset: DatasetSource,
         load_initial_weights: InitialStripeSource | None = None,
         archive: Archive | None = None,
+        backup_archive: Archive | None = None,
     ) -> None:
         """`load_initial_weights` takes a stripe index. None selects the program's own weights."""
         # Refuse a later release's directory before any task of the process can write to it.
@@ -88,6 +89,7 @@ class Aggregator:
             BulkPacer(ledger, held_stripes, context.core_count),
             DiskSpace(context, ledger, held_stripes, settings.min_free_bytes),
             ArchiveClient(context, archive) if archive else None,
+            ArchiveClient(context, backup_archive, "backup_archive") if backup_archive else None,
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
         )
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
@@ -148,8 +150,8 @@ class Aggregator:
             totals["incomplete_final_rounds"] = max(1, totals["incomplete_final_rounds"])
         if not self._is_started:
             del totals["unarchived_final_rounds"], totals["disk_free_bytes"]
-        if archive := self._shared.archive:
-            totals.update({f"archive_{name}_total": n for name, n in archive.counters.items()})
+        for client in filter(None, (self._shared.archive, self._shared.backup_archive)):
+            totals.update({f"{client.name}_{name}_total": n for name, n in client.counters.items()})
         return {f"roundledger_aggregator_{name}": value for name, value in totals.items()}
 
     async def _recover(self) -> None:

@@ -38,15 +38,36 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     scrub_interval_ms: Positive = 60_000
     # Without an archive, every accepted update stays on this disk.
     archive: ArchiveSettings | None = None
+    # A second bucket, at another provider or site, for the backups. A short disk deletes a backup
+    # only once this bucket has it.
+    backup_archive: ArchiveSettings | None = None
+    # True declares that the archive keeps an independent copy of every object, so that a short disk
+    # may delete backups without a `backup_archive`. `init` always writes this setting. A node.toml
+    # without it is of release 0.3.0 or earlier, and keeps that release's eviction.
+    is_archive_replicated: bool | None = None
     # Local copies stay until the archive has kept theirs for this long. A store can acknowledge and
     # serve unsynced bytes, which Linux writes back within 35 s.
     archive_durability_ms: Unsigned = 60_000
     # The rate at which archived objects are checked for loss.
     archive_scrub_requests_per_second: Positive = 4
-    # Keeps the sum of each archived round while the disk has space. Turn it off only if the archive
-    # cannot lose data. See journal/archived-round-backups.md.
+    # Keeps the sum of each archived round as a backup. Turn it off only if the archive cannot lose
+    # data. See journal/archived-round-backups.md.
     keep_backups: bool = True
     # Fully re-executed rounds lose their updates once this many later rounds are final. That stops
     # nearly all growth of storage, but their replay then takes a re-execution, so it is off by
     # default. Set it if storage costs more than that. See journal/aggregator-retention.md.
     retention_rounds: Positive | None = None
+
+    def __post_init__(self) -> None:
+        if not (second := self.backup_archive):
+            return
+        if not (self.archive and self.keep_backups):
+            raise ValueError("backup_archive needs an archive, and keep_backups = true")
+        locations = {
+            (item.endpoint_url.rstrip("/").lower(), item.bucket) for item in (self.archive, second)
+        }
+        if len(locations) == 1:
+            raise ValueError(f"backup_archive and archive are the same bucket, {second.bucket!r}")
+
+    def list_archives(self) -> list[ArchiveSettings]:
+        return [item for item in (self.archive, self.backup_archive) if item]

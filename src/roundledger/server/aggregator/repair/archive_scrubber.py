@@ -9,7 +9,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.backups import count_spare_bytes
+from roundledger.server.aggregator.repair.backups import count_spare_bytes, needs_backup
 from roundledger.server.aggregator.repair.parities import build_parity, restore_parity
 from roundledger.server.aggregator.repair.scrubber import (
     iterate_complete_rounds,
@@ -41,6 +41,8 @@ class ArchiveScrubber:
         self._peers = peers
         self._random = random
         self._first_parity_round = MAX_INTEGER
+        rate = store.stripe.settings.archive_scrub_requests_per_second
+        self._pause_ms = 1000 * store.stripe.held_stripe_count // rate
 
     async def run(self) -> NoReturn:
         while True:
@@ -55,6 +57,8 @@ class ArchiveScrubber:
         index = await store.history.read_index(number)
         if index.location in LOCAL_LOCATIONS:
             return
+        with suppress(UnavailableError):
+            await self._scrub_remote_backup(index)
         async with store.history.lock_round(number):
             with suppress(UnavailableError):
                 await restore_parity(store, self._peers, number)
@@ -84,6 +88,22 @@ class ArchiveScrubber:
                 await build_parity(store, index.commit)
             await wait_for_rate_limit(store.stripe, total_bytes)
 
+    async def _scrub_remote_backup(self, index: FinalIndex) -> None:
+        store, commit = self._store, index.commit
+        has_content = index.location is not Location.PRUNED and needs_backup(store, commit)
+        if not (has_content and (remote := store.remote_backups)):
+            return
+        with suppress(DamagedRecordError):
+            if receipt := await remote.find_receipt(commit, self._pause_ms):
+                for block_index, block in enumerate(receipt.blocks):
+                    if self._draws_download(block.byte_count):
+                        await remote.verify_block(receipt, block_index)
+                return
+        remote.request_copy(commit.round_number)
+
+    def _draws_download(self, byte_count: int) -> bool:
+        return self._random.randrange(byte_count) < MEAN_DOWNLOAD_BYTES
+
     def _may_add_parity(self, number: int) -> bool:
         """Nothing evicts a parity, so it must not take the space that rounds need."""
         store, space, byte_count = self._store, self._store.space, self._store.stripe.payload_bytes
@@ -110,11 +130,9 @@ class ArchiveScrubber:
     async def _verify_object(
         self, index: FinalIndex, name: str, digest: Digest, byte_count: int
     ) -> None:
-        stripe, key = self._store.stripe, self._archive.format_key(index.commit.round_number, name)
-        await asyncio.sleep(
-            stripe.held_stripe_count / stripe.settings.archive_scrub_requests_per_second
-        )
-        if self._random.randrange(byte_count) >= MEAN_DOWNLOAD_BYTES:
+        key = self._archive.format_key(index.commit.round_number, name)
+        await asyncio.sleep(self._pause_ms / 1000)
+        if not self._draws_download(byte_count):
             info = await self._archive.client.inspect_object(key)
             if info and info.summary[:2] in ((digest, byte_count), (b"", byte_count)):
                 return

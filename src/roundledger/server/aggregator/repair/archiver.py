@@ -23,7 +23,7 @@ from roundledger.server.aggregator.repair.content_checks import (
 )
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import store_parity
-from roundledger.server.aggregator.store.archive import ObjectInfo, ObjectSummary, summarize_object
+from roundledger.server.aggregator.store.archive import ObjectInfo, summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
     INDEX_OBJECT_NAME,
@@ -32,6 +32,12 @@ from roundledger.server.aggregator.store.archived_rounds import (
     format_block_name,
     format_delta_name,
     format_struck_name,
+)
+from roundledger.server.aggregator.store.durability import (
+    TICK_MS,
+    Durability,
+    compute_min_age_ms,
+    judge_durability,
 )
 from roundledger.server.aggregator.store.final_index import (
     LOCAL_LOCATIONS,
@@ -49,12 +55,6 @@ from roundledger.storage.disk import StorageError
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
-# The wait for durability counts sleeps of this length. A clock step of any size, or a pause that
-# the archive may have shared, falsifies only one of them.
-TICK_MS = 100
-# Covers some such steps, and the resolution of the store's own clock, which must agree.
-DURABILITY_MARGIN_MS = 1_500
-STORE_CLOCK_RESOLUTION_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
 
@@ -139,11 +139,7 @@ class Archiver:
                 name, data = format_delta_name(digest), bytes(await store.read_delta(*part))
             else:
                 name, data = format_struck_name(digest), await store.read_struck(*part)
-            key = self._archive.format_key(number, name)
-            summary = await summarize_object(data)
-            info = await self._archive.client.inspect_object(key)
-            if info is None or info.summary != summary:
-                await self._upload_object(key, data, summary)
+            await self._archive.client.ensure_object(self._archive.format_key(number, name), data)
             self._early_copies.add(part)
 
         held = (part for part in deltas + struck if store.rounds.holds(*part))
@@ -190,8 +186,7 @@ class Archiver:
     async def _release_rounds(self) -> None:
         for number in self._copies.keys() - self._list_due_rounds():
             del self._copies[number]
-        durability_ms = self._store.stripe.settings.archive_durability_ms
-        min_age_ms = durability_ms + DURABILITY_MARGIN_MS if durability_ms else 0
+        min_age_ms = compute_min_age_ms(self._store.stripe.settings.archive_durability_ms)
         aged_copies = {
             number: copy
             for number, copy in self._copies.items()
@@ -210,16 +205,10 @@ class Archiver:
             current = await self._archive.client.inspect_object(key)
             if current is None and not await self._archive.find_pruned_index(copy.index):
                 self._archive.client.record_loss(key, is_damaged=False)
-            if current is None or (current.summary, current.version) != (
-                info.summary,
-                info.version,
-            ):
+            if (durability := judge_durability(info, current, durability_ms)) is Durability.CHANGED:
                 break
-            if durability_ms and current.time_ms is not None and info.time_ms is not None:
-                if current.time_ms < info.time_ms:  # The store's clock was set back.
-                    break
-                if current.time_ms - info.time_ms < durability_ms + STORE_CLOCK_RESOLUTION_MS:
-                    return
+            if durability is Durability.PENDING:
+                return
             del copy.objects[key]
         else:
             async with self._store.history.lock_round(number):
@@ -278,7 +267,7 @@ class Archiver:
                 # The local copy stays. Repair, the pruner or a restart makes the round due again.
                 self._store.unarchived_rounds.discard(number)
                 return None
-            info, copy.has_uploaded = await self._upload_object(key, data, summary), True
+            info, copy.has_uploaded = await archive.client.upload_object(key, data, summary), True
         copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
         return info
 
@@ -314,13 +303,6 @@ class Archiver:
             return pruned == await self._archive.infer_sum_index(index.commit)
         return pruned is not None
 
-    async def _upload_object(self, key: str, data: bytes, summary: ObjectSummary) -> ObjectInfo:
-        client = self._archive.client
-        await client.write_object(key, data)
-        if (info := await client.inspect_object(key)) is None or info.summary != summary:
-            raise client.reject_write(key)
-        return info
-
     async def _delete_local_copy(self, copy: _RoundCopy) -> None:
         history, number = self._store.history, copy.index.commit.round_number
         index = await history.read_index(number)
@@ -328,7 +310,7 @@ class Archiver:
             return  # Repair or the pruner has replaced the content since the comparison.
         await store_parity(self._store, index)
         if index.location in LOCAL_LOCATIONS:
-            await store_backup(self._store, index)
+            await store_backup(self._store, self._peers, index)
         if index.location is Location.SUM:
             await self._archive.delete_updates(index.commit)
         if index != copy.archived_index:

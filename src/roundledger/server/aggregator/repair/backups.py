@@ -1,17 +1,16 @@
 """Keeps a backup of each archived round, because no re-execution reproduces a missed fake.
 
-A short disk deletes the oldest backups instead of delaying rounds, and they are restored once it
-has space again. See journal/archived-round-backups.md.
+A short disk goes without a backup only if `has_second_copy`, and restores it once it has space
+again. See journal/archived-round-backups.md and journal/second-bucket.md.
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 from random import Random
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
-from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
@@ -35,23 +34,33 @@ from roundledger.server.aggregator.store.final_index import (
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError, RetrySchedule
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import DamagedRecordError, StorageError
 
-EVICTION_INTERVAL_MS = 500
-EVICTION_RETRY_DELAY_MS = 5_000
-# Rounds that keep failing precede the others at most this often.
-FAILURE_RESET_INTERVAL_MS = 60_000
 # Eviction starts this many rounds before the disk would delay a new one.
 EVICTION_MARGIN_ROUNDS = 1
 
 
-async def store_backup(store: StripeStore, index: FinalIndex) -> None:
-    """Call before the local content that `index` names is deleted."""
-    if _needs_backup(store, index.commit) and not await store.backups.has_backup(index.commit):
-        # The disk may need the deletion, and `scrub_backups` tries again.
-        with suppress(StorageError, VerificationError):
-            await _copy_content(store, index)
+async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
+    """Raise unless the local content that `index` names may be deleted."""
+    commit = index.commit
+    if not needs_backup(store, commit):
+        return
+    if store.remote_backups and not peers.get_rank(commit.round_number):
+        store.remote_backups.request_copy(commit.round_number)
+    if await store.backups.has_backup(commit):
+        return
+    try:
+        # Without eviction, only replacing a round by its backup frees space, so that may use any.
+        if may_evict_backups(store):
+            _allocate_backup(store, commit)
+        await store.backups.write_backup(commit, await open_backup_content(store, index))
+    except VerificationError:
+        store.record_damage(commit.round_number)
+        raise
+    except StorageError:
+        if not await has_second_copy(store, commit):
+            raise
 
 
 async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -60,14 +69,16 @@ async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex
     A short disk omits only a backup that it could evict, and raises if another does not fit.
     """
     commit = index.commit
-    if not _needs_backup(store, commit) or await store.backups.has_backup(commit):
+    if not needs_backup(store, commit) or await store.backups.has_backup(commit):
         return
     if await _may_restore(store, commit):
         with suppress(StorageError):
             await _copy_from_group(store, peers, commit)
             return
     is_offered = await peers.search_majority(partial(_has_peer_backup, store, peers, commit))
-    if is_offered and not await has_intact_blocks(store, index):
+    if is_offered and not (
+        await has_second_copy(store, commit) and await has_intact_blocks(store, index)
+    ):
         await _copy_from_group(store, peers, commit)
 
 
@@ -80,7 +91,16 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
     if is_held:
         return True
     store.sum_only_rounds.discard(commit.round_number)
-    return _needs_backup(store, commit) and await _copy_from_group(store, peers, commit)
+    if not needs_backup(store, commit):
+        return False
+    try:
+        # A peer restores a backup of updates itself, and then serves them.
+        if store.backups.uses_sum(commit) and await _copy_from_group(store, peers, commit):
+            return True
+    except UnavailableError:
+        if not store.remote_backups:
+            raise
+    return await _copy_from_bucket(store, commit)
 
 
 async def scrub_backups(
@@ -101,97 +121,41 @@ async def scrub_backups(
                 await scrub_copies(round_number)
 
 
-class _Candidate(NamedTuple):
-    round_number: int
-    # False for the round's copies of updates that read removed data.
-    is_backup: bool
+def may_evict_backups(store: StripeStore) -> bool:
+    return bool(store.remote_backups or store.stripe.settings.is_archive_replicated)
 
 
-class BackupEvictor:
-    """Deletes backups while the disk is short. See journal/blocked-evictions.md."""
+async def has_second_copy(store: StripeStore, commit: StripeCommit) -> bool:
+    """Return whether a round outlives the archive's loss of it without this disk.
 
-    def __init__(self, store: StripeStore, on_copies_evicted: Callable[[int], None]) -> None:
-        self._store = store
-        self._on_copies_evicted = on_copies_evicted
-        self._retries: RetrySchedule[_Candidate] = RetrySchedule(store.stripe.settings)
-        # From this time on, `_reset_failures` may act. It is None until the next eviction.
-        self._next_reset_ms: int | None = 0
-
-    async def run(self) -> NoReturn:
-        store = self._store
-        while True:
-            await asyncio.sleep(EVICTION_INTERVAL_MS / 1000)
-            required_bytes = store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS)
-            if store.space.free_bytes < required_bytes:
-                with suppress(*RECOVERABLE_ERRORS):
-                    # `space.free_bytes` is also 0 after a failed measurement.
-                    free_bytes = await asyncio.to_thread(store.disk.get_free_bytes)
-                    await self._free_bytes(required_bytes - free_bytes)
-
-    async def _free_bytes(self, byte_count: int) -> None:
-        async with aclosing(self._iterate_candidates()) as candidates:
-            while byte_count > 0 and (candidate := await anext(candidates, None)):
-                try:
-                    if await self._may_evict(candidate.round_number):
-                        self._retries.failures.pop(candidate, None)
-                        if self._reset_failures():
-                            return
-                        byte_count -= await self._delete_files(candidate)
-                        if self._next_reset_ms is None:
-                            self._next_reset_ms = get_monotonic_ms() + FAILURE_RESET_INTERVAL_MS
-                except BackoffError:
-                    raise
-                except RECOVERABLE_ERRORS as error:
-                    self._retries.record_failure(candidate, error, EVICTION_RETRY_DELAY_MS)
-
-    async def _delete_files(self, candidate: _Candidate) -> int:
-        """Return how many bytes were freed."""
-        backups, number = self._store.backups, candidate.round_number
-        if candidate.is_backup:
-            freed_bytes = await backups.backup_files.delete_files(number)
-            backups.evicted_count += 1
-            return freed_bytes
+    This downloads the second bucket's copy, and requests a new one if that is not intact.
+    """
+    if (remote := store.remote_backups) is None:
+        return may_evict_backups(store)
+    if receipt := await remote.find_receipt(commit):
         try:
-            return await backups.kept_update_files.delete_files(number)
-        finally:
-            self._on_copies_evicted(number)
+            await store.backups.verify_content(commit, remote.open_reader(commit, receipt))
+            return True
+        except (DamagedRecordError, VerificationError):
+            await remote.delete_receipt(commit)
+    remote.request_copy(commit.round_number)
+    return False
 
-    def _reset_failures(self) -> bool:
-        """The archive works, so rounds that failed in an outage return to their order."""
-        next_ms = self._next_reset_ms
-        if not self._retries.failures or next_ms is None or get_monotonic_ms() < next_ms:
-            return False
-        self._retries.failures.clear()
-        self._next_reset_ms = None
-        return True
 
-    async def _iterate_candidates(self) -> AsyncGenerator[_Candidate, None]:
-        """Yield copies, backups, backups with an advisory, and then the failed ones in turn."""
-        backups, state, retries = self._store.backups, self._store.ledger.state, self._retries
-        advised_rounds = {int(item.slot.round_number) for item in state.advisories}
-        deferred = []
-        for files in backups.kept_update_files, backups.backup_files:
-            async with aclosing(files.iterate_rounds(state.final_round)) as numbers:
-                async for number in numbers:
-                    candidate = _Candidate(number, files is backups.backup_files)
-                    if candidate in retries.failures:
-                        continue
-                    if candidate.is_backup and number in advised_rounds:
-                        deferred.append(candidate)
-                    else:
-                        yield candidate
-        deferred += sorted(filter(retries.is_due, retries.failures), key=retries.get_attempt_ms)
-        for candidate in deferred:
-            yield candidate
+async def open_backup_content(store: StripeStore, index: FinalIndex) -> RangeReader:
+    """Return a reader of the round's backup, which is computed from what `index` names."""
+    commit, total_bytes = index.commit, index.count_content_bytes(store.stripe.payload_bytes)
+    sum_data = None
+    if store.backups.uses_sum(commit) and index.location not in SUM_LOCATIONS:
+        sum_data = await asyncio.to_thread((await store.compute_sum(commit)).to_buffer)
 
-    async def _may_evict(self, number: int) -> bool:
-        store = self._store
-        if number in store.incomplete_rounds:
-            return False
-        if not await has_intact_blocks(store, await store.history.read_index(number)):
-            store.record_damage(number)
-            return False
-        return number not in store.incomplete_rounds  # Another read may have found a loss.
+    async def read_range(start: int, stop: int) -> ByteRange:
+        if sum_data is not None:
+            return ByteRange(sum_data[start:stop], len(sum_data))
+        data = await store.history.read_content(index, start, min(stop, total_bytes))
+        return ByteRange(memoryview(data), total_bytes)
+
+    return read_range
 
 
 async def has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
@@ -205,7 +169,7 @@ async def has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
     return False
 
 
-def _needs_backup(store: StripeStore, commit: StripeCommit) -> bool:
+def needs_backup(store: StripeStore, commit: StripeCommit) -> bool:
     has_updates = commit.update_count > 0 and store.has_plausible_count(commit)
     return store.stripe.settings.keep_backups and has_updates
 
@@ -219,6 +183,8 @@ def count_spare_bytes(store: StripeStore) -> int:
 
 async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
     """Require spare space, or copies of single updates that the backup can displace."""
+    if not may_evict_backups(store):
+        return True
     if count_spare_bytes(store) >= store.backups.estimate_bytes(commit):
         return True
     if store.space.free_bytes >= store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS):
@@ -234,7 +200,7 @@ async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int)
     """Return roughly how many bytes were read."""
     index = await store.history.read_index(round_number)
     commit = index.commit
-    if index.location not in ARCHIVED_LOCATIONS or not _needs_backup(store, commit):
+    if index.location not in ARCHIVED_LOCATIONS or not needs_backup(store, commit):
         return 0
     byte_count = store.backups.estimate_bytes(commit)
     has_backup = await store.backups.has_backup(commit)
@@ -250,23 +216,24 @@ async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int)
             if await _copy_from_group(store, peers, commit):
                 return byte_count
         if index == await store.history.read_index(round_number):
-            await _copy_content(store, index)
+            _allocate_backup(store, commit)
+            await store.backups.write_backup(commit, await open_backup_content(store, index))
     return index.count_content_bytes(store.stripe.payload_bytes)
 
 
-async def _copy_content(store: StripeStore, index: FinalIndex) -> None:
-    commit, total_bytes = index.commit, index.count_content_bytes(store.stripe.payload_bytes)
-    sum_data = None
-    if store.backups.uses_sum(commit) and index.location not in SUM_LOCATIONS:
-        sum_data = await asyncio.to_thread((await store.compute_sum(commit)).to_buffer)
+def _allocate_backup(store: StripeStore, commit: StripeCommit) -> None:
+    store.space.allocate_bytes(store.backups.estimate_bytes(commit), SpaceUse.OPTIONAL)
 
-    async def read_range(start: int, stop: int) -> ByteRange:
-        if sum_data is not None:
-            return ByteRange(sum_data[start:stop], len(sum_data))
-        data = await store.history.read_content(index, start, min(stop, total_bytes))
-        return ByteRange(memoryview(data), total_bytes)
 
-    await _write_backup(store, commit, read_range)
+async def _copy_from_bucket(store: StripeStore, commit: StripeCommit) -> bool:
+    if remote := store.remote_backups:
+        read_range = remote.open_reader(commit, None)
+        # A bucket without the backup must cost no allocation.
+        if (await read_range(0, 1)).data:
+            with suppress(VerificationError):
+                await _write_backup(store, commit, read_range)
+                return True
+    return False
 
 
 async def _copy_from_group(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> bool:
@@ -300,5 +267,5 @@ async def _fetch_range(
 
 
 async def _write_backup(store: StripeStore, commit: StripeCommit, read_range: RangeReader) -> None:
-    store.space.allocate_bytes(store.backups.estimate_bytes(commit), SpaceUse.OPTIONAL)
+    _allocate_backup(store, commit)
     await store.backups.write_backup(commit, read_range)

@@ -121,10 +121,10 @@ class LostRoundRepairer:
             index = await store.history.find_index(number)
             if is_archived := index is not None and index.location in ARCHIVED_LOCATIONS:
                 await store.rounds.retire(number)
-            # A peer restores a backup of updates itself, and then serves them.
-            if store.archive and store.backups.uses_sum(commit):
+            if store.archive:
                 with suppress(*RECOVERABLE_ERRORS):  # The keeper's next failure repeats this.
-                    if await ensure_backup(store, self._peers, commit) and is_archived:
+                    has_backup = await ensure_backup(store, self._peers, commit)
+                    if has_backup and is_archived and store.backups.uses_sum(commit):
                         store.sum_only_rounds |= store.irreparable_rounds & {number}
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:

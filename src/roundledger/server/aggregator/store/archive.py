@@ -7,7 +7,8 @@ from contextlib import suppress
 from typing import NamedTuple, Protocol, TypeVar
 
 from roundledger.concurrency import compute_by_size, get_monotonic_ms
-from roundledger.protocol.digests import hash_object
+from roundledger.protocol.digests import DIGEST_BYTES, hash_object
+from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.tasks import BackoffError
 from roundledger.server.node import NodeContext
@@ -23,7 +24,7 @@ REPORTED_FAILURE_COUNT = 3
 REPORTED_FAILURE_DURATION_MS = 10_000
 # After this many consecutive failures, requests fail at once instead of awaiting the backoff.
 OUTAGE_FAILURE_COUNT = 5
-# An object that stays unreadable for this long, while the store serves another, is lost.
+# An object that stays broken for this long, while the store serves another, is lost.
 LOSS_TIMEOUT_MS = 20_000
 # The longest time for which a probe repeats its write, and the delay after one that failed.
 PROBE_DELAY_MS = 2_000
@@ -51,9 +52,37 @@ class ThrottledError(UnavailableError):
     """The store limits the rate of requests, which says nothing about the object."""
 
 
+class BrokenObjectError(UnavailableError):
+    """The store accepted a read of the object, and then failed to produce its bytes.
+
+    Only this failure can mean a loss. A refusal, a timeout or a proxy's error proves none.
+    """
+
+
+class ColdObjectError(UnavailableError):
+    """The object is intact, but in a storage class from which an operator must restore it."""
+
+
+class VersionsKeptError(UnavailableError):
+    """The object was deleted, but its bucket keeps, and bills, the earlier versions."""
+
+
 async def summarize_object(data: bytes) -> ObjectSummary:
     digest = await compute_by_size(len(data), lambda: hash_object(data))
     return ObjectSummary(digest, len(data), data[-TAIL_BYTES:])
+
+
+def encode_checked(record: Record) -> bytes:
+    """Return an object that carries its own digest, because nothing else names it."""
+    data = encode(record)
+    return hash_object(data) + data
+
+
+def decode_checked(data: bytes | None, record_type: type[ValueT]) -> ValueT | None:
+    """Return None for an object that is absent or damaged."""
+    if data is None or hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
+        return None
+    return decode(data[DIGEST_BYTES:], record_type)
 
 
 class Archive(Protocol):
@@ -69,13 +98,18 @@ class Archive(Protocol):
         """Create or replace the object. The store has the exact bytes, but perhaps unsynced."""
 
     async def delete_object(self, key: str) -> None:
-        """Delete the object, if it exists."""
+        """Delete the object with all its versions, if it exists."""
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        """Return the keys that start with `prefix`, in ascending order."""
 
 
 class ArchiveClient:
     """An `Archive` that retries, backs off, and tells a lost object from an outage."""
 
-    def __init__(self, context: NodeContext, archive: Archive) -> None:
+    def __init__(self, context: NodeContext, archive: Archive, name: str = "archive") -> None:
+        """`name` is that of the bucket's table in node.toml."""
+        self.name = name
         self._context = context
         self._archive = archive
         # Both by kind of request, because a full or read-only store still answers reads.
@@ -88,6 +122,8 @@ class ArchiveClient:
         self._expects_losses_until_ms = 0
         # By key: when a download first failed although the store worked.
         self._unreadable_since_ms: dict[str, int] = {}
+        # By problem code: the latest object that the store refused although it worked.
+        self._refused_keys: dict[str, str] = {}
         self._probe_key = f"{context.run.run_id.hex()}/probe-{context.node_index}"
         self._probe_lock = asyncio.Lock()
         self.counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
@@ -97,32 +133,26 @@ class ArchiveClient:
         if is_damaged:
             self._damaged_versions[key] = None
 
-    def reject_write(self, key: str) -> UnavailableError:
-        """Count an acknowledged write that the store does not show as a failure."""
-        error = UnavailableError(f"archive object {key} differs from what was just written")
-        self._failure_counts[_WRITE] = OUTAGE_FAILURE_COUNT
-        self._start_backoff(_WRITE, error)
-        return error
-
     async def read_object(self, key: str, max_bytes: int) -> bytes | None:
-        """Also return None for an object that the store persistently cannot return."""
+        """Also return None for an object that stays broken while the store works."""
         expects_failure = key in self._unreadable_since_ms or self._expects_losses()
         try:
             data = await self._send_request(
                 _READ, lambda: self._archive.read_object(key, max_bytes), expects_failure
             )
-        except (BackoffError, ThrottledError):
-            raise
-        except UnavailableError:
+        except BrokenObjectError:
             if not await self._confirm_loss(key):
                 raise
             return None
-        self._unreadable_since_ms.pop(key, None)
+        except UnavailableError as error:
+            await self._record_refusal(key, error)
+            raise
+        self._clear_failures(key)
         self.counters["read_bytes"] += len(data or b"")
         return data
 
     async def inspect_object(self, key: str) -> ObjectInfo | None:
-        """Also return None for an object that is unreadable now, while the store works.
+        """Also return None for an object that is broken now, while the store works.
 
         A caller then uploads its own copy or downloads the object, which are harmless mistakes.
         """
@@ -131,24 +161,70 @@ class ArchiveClient:
             info = await self._send_request(
                 _READ, lambda: self._archive.inspect_object(key), expects_failure
             )
-        except (BackoffError, ThrottledError):
-            raise
-        except UnavailableError:
+        except BrokenObjectError:
             if not await self._probe_store():
                 raise
             if not expects_failure:
                 self._expects_losses_until_ms = get_monotonic_ms() + LOSS_TIMEOUT_MS
             return None
+        except UnavailableError as error:
+            await self._record_refusal(key, error)
+            raise
+        self._clear_refusal(key)
         return info if info and await self._is_intact(key, info) else None
 
     async def write_object(self, key: str, data: bytes) -> None:
         await self._send_request(_WRITE, lambda: self._archive.write_object(key, data))
         self.counters["written_bytes"] += len(data)
         self._damaged_versions.pop(key, None)
-        self._unreadable_since_ms.pop(key, None)
+        self._clear_failures(key)
+
+    async def upload_object(self, key: str, data: bytes, summary: ObjectSummary) -> ObjectInfo:
+        """Write and inspect. An acknowledged write that the store does not show is a failure."""
+        await self.write_object(key, data)
+        if (info := await self.inspect_object(key)) is None or info.summary != summary:
+            error = UnavailableError(f"archive object {key} differs from what was just written")
+            self._failure_counts[_WRITE] = OUTAGE_FAILURE_COUNT
+            self._start_backoff(_WRITE, error)
+            raise error
+        return info
+
+    async def ensure_object(self, key: str, data: bytes) -> ObjectInfo:
+        """Upload the object, unless the store has these bytes already."""
+        summary, info = await summarize_object(data), await self.inspect_object(key)
+        if info and info.summary == summary:
+            return info
+        return await self.upload_object(key, data, summary)
 
     async def delete_object(self, key: str) -> None:
-        await self._send_request(_DELETE, lambda: self._archive.delete_object(key))
+        """Versions that stay are only reported, because they must not keep a disk full."""
+        problems = self._context.problems
+        try:
+            await self._send_request(_DELETE, lambda: self._archive.delete_object(key))
+            problems.clear_problem("archive_keeps_versions", subject=self.name)
+        except VersionsKeptError as error:
+            problems.report_problem("archive_keeps_versions", str(error), subject=self.name)
+        self._clear_failures(key)
+
+    async def _record_refusal(self, key: str, error: UnavailableError) -> None:
+        """Report an object that is unavailable by itself. It must not delay the others."""
+        if isinstance(error, BackoffError | ThrottledError):
+            return
+        self._unreadable_since_ms.pop(key, None)
+        is_cold = isinstance(error, ColdObjectError)
+        if is_cold or await self._probe_store():
+            code = "archive_cold" if is_cold else "archive_unavailable"
+            self._refused_keys[code] = key
+            self._context.problems.report_problem(code, str(error), subject=self.name)
+
+    def _clear_refusal(self, key: str) -> None:
+        for code in [code for code, refused in self._refused_keys.items() if refused == key]:
+            del self._refused_keys[code]
+            self._context.problems.clear_problem(code, subject=self.name)
+
+    def _clear_failures(self, key: str) -> None:
+        self._unreadable_since_ms.pop(key, None)
+        self._clear_refusal(key)
 
     def _expects_losses(self) -> bool:
         return get_monotonic_ms() < self._expects_losses_until_ms
@@ -194,7 +270,8 @@ class ArchiveClient:
                 await self._write_probe(data)
                 self.counters["requests"] += 2
                 is_served = await self._archive.read_object(key, len(data)) == data
-                await self._archive.delete_object(key)
+                with suppress(VersionsKeptError):
+                    await self._archive.delete_object(key)
                 if is_served:
                     self._record_success(_READ)
                 return is_served
@@ -230,6 +307,9 @@ class ArchiveClient:
             failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
             try:
                 value = await send()
+            except (ColdObjectError, VersionsKeptError):
+                self._record_success(kind)
+                raise
             except UnavailableError as error:
                 self.counters["failures"] += 1
                 if expects_failure and not isinstance(error, ThrottledError):
@@ -252,7 +332,7 @@ class ArchiveClient:
 
     def _record_success(self, kind: str) -> None:
         self._failure_counts[kind] = self._retry_ms[kind] = 0
-        self._context.problems.clear_problem("archive_unavailable", subject=kind)
+        self._context.problems.clear_problem("archive_unavailable", subject=f"{self.name} {kind}")
 
     def _start_backoff(self, kind: str, error: UnavailableError, duration_ms: int = 0) -> None:
         backoff_ms = min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << min(self._failure_counts[kind], 16))
@@ -263,5 +343,7 @@ class ArchiveClient:
             self._failure_counts[kind] = max(self._failure_counts[kind], OUTAGE_FAILURE_COUNT)
         if self._failure_counts[kind] >= REPORTED_FAILURE_COUNT:
             self._context.problems.report_problem(
-                "archive_unavailable", f"each {kind} is retried, because {error}", subject=kind
+                "archive_unavailable",
+                f"each {kind} in the {self.name} is retried, because {error}",
+                subject=f"{self.name} {kind}",
             )

@@ -5,11 +5,15 @@ from contextlib import suppress
 from functools import partial
 
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
-from roundledger.protocol.encoding import MEBIBYTE, decode, encode
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError
-from roundledger.server.aggregator.store.archive import ArchiveClient
+from roundledger.server.aggregator.store.archive import (
+    ArchiveClient,
+    decode_checked,
+    encode_checked,
+)
 from roundledger.server.aggregator.store.final_index import (
     PRUNED_LOCATIONS,
     SUM_LOCATIONS,
@@ -32,6 +36,7 @@ from roundledger.training.aggregation import StripeSum
 # A round's updates are archived as objects of this size. Part of the stored format.
 ARCHIVE_BLOCK_BYTES = 4 * MEBIBYTE
 INDEX_OBJECT_NAME = "index"
+MAX_INDEX_BYTES = 16 * MEBIBYTE
 # A client reads one archive object in several ranges.
 MAX_CACHED_BLOCK_COUNT = 2
 
@@ -48,17 +53,12 @@ def format_struck_name(update_digest: Digest) -> str:
     return f"struck-{update_digest.hex()}"
 
 
-def encode_index_object(index: FinalIndex) -> bytes:
-    encoded_index = encode(index)
-    return hash_object(encoded_index) + encoded_index
-
-
 def build_result_objects(index: FinalIndex, result: RoundResult) -> dict[str, bytes]:
     """Return the archive's copy of a result file, by object name and in order of upload."""
     return {
         **{format_delta_name(digest): delta for digest, delta in result.deltas.items()},
         **{format_struck_name(digest): record for digest, record in result.struck.items()},
-        INDEX_OBJECT_NAME: encode_index_object(index),
+        INDEX_OBJECT_NAME: encode_checked(index),
     }
 
 
@@ -89,10 +89,7 @@ class ArchivedRounds:
     async def find_index(self, round_number: int) -> FinalIndex | None:
         """Return None unless the archive has an intact index of the round."""
         key = self.format_key(round_number, INDEX_OBJECT_NAME)
-        data = await self.client.read_object(key, ARCHIVE_BLOCK_BYTES) or b""
-        if hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
-            return None
-        return decode(data[DIGEST_BYTES:], FinalIndex)
+        return decode_checked(await self.client.read_object(key, MAX_INDEX_BYTES), FinalIndex)
 
     async def infer_index(self, commit: StripeCommit) -> FinalIndex | None:
         """Replace a lost index by the blocks' own digests. Only the sum verifies those blocks."""

@@ -82,6 +82,17 @@ class BackupStore:
                 return await self._read_sum(self._format_name(commit), commit)
         return None
 
+    async def verify_content(self, commit: StripeCommit, read_range: RangeReader) -> StripeSum:
+        """Return the sum that a backup's bytes give, or raise `VerificationError`."""
+
+        async def read_bytes(start: int, stop: int) -> memoryview:
+            return (await read_range(start, stop)).data
+
+        if not self.uses_sum(commit):
+            return await sum_verified_updates(self._stripe, commit, read_bytes)
+        data = await read_bytes(0, MAX_INTEGER)
+        return await asyncio.to_thread(verify_sum, self._stripe, commit, data)
+
     async def write_backup(self, commit: StripeCommit, read_range: RangeReader) -> None:
         """Raise `VerificationError` unless the written bytes give the commit's sum."""
         disk, name = self._disk, self._format_name(commit)
@@ -114,13 +125,10 @@ class BackupStore:
         return self._history.format_name(commit.round_number, BACKUP_SUFFIX)
 
     async def _read_sum(self, name: str, commit: StripeCommit) -> StripeSum:
-        async def read_bytes(start: int, stop: int) -> memoryview:
-            return (await asyncio.to_thread(self._read_range, name, commit, start, stop)).data
-
-        if not self.uses_sum(commit):
-            return await sum_verified_updates(self._stripe, commit, read_bytes)
-        data = await read_bytes(0, MAX_INTEGER)
-        return await asyncio.to_thread(verify_sum, self._stripe, commit, data)
+        return await self.verify_content(
+            commit,
+            lambda start, stop: asyncio.to_thread(self._read_range, name, commit, start, stop),
+        )
 
     def _read_range(self, name: str, commit: StripeCommit, start: int, stop: int) -> ByteRange:
         first_offset, size = HEADER_BYTES + DIGEST_BYTES, BACKUP_RECORD_BYTES

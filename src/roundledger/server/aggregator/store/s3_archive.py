@@ -6,7 +6,7 @@ import os
 from base64 import b64encode
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from pathlib import Path
@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import boto3
 import botocore.session
 from botocore.config import Config
-from botocore.exceptions import ClientError
+from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
 
 from roundledger.network.tls import is_loopback
 from roundledger.protocol.digests import hash_object
@@ -25,9 +25,12 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.server.aggregator.store.archive import (
     TAIL_BYTES,
+    BrokenObjectError,
+    ColdObjectError,
     ObjectInfo,
     ObjectSummary,
     ThrottledError,
+    VersionsKeptError,
 )
 from roundledger.storage.local_files import read_file
 
@@ -39,6 +42,15 @@ ResultT = TypeVar("ResultT")
 MAX_CONCURRENT_REQUESTS = 4
 MAX_SECRET_KEY_BYTES = 4096
 DIGEST_METADATA_KEY = "digest"
+# The answers of a store that lacks a permission or a feature, or has locked the object.
+_REFUSAL_STATUSES = (
+    HTTPStatus.BAD_REQUEST,
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.FORBIDDEN,
+    HTTPStatus.METHOD_NOT_ALLOWED,
+    HTTPStatus.CONFLICT,
+    HTTPStatus.NOT_IMPLEMENTED,
+)
 # Replaces the sources of botocore's profile and configuration files, which are the user's own.
 _SESSION_VARIABLES = {
     "profile": (None, None, None, None),
@@ -47,11 +59,27 @@ _SESSION_VARIABLES = {
 }
 
 
-def _is_throttled(error: Exception) -> bool:
-    return isinstance(error, ClientError) and (
-        error.response["Error"].get("Code") == "SlowDown"
-        or error.response["ResponseMetadata"]["HTTPStatusCode"] == HTTPStatus.TOO_MANY_REQUESTS
-    )
+def _get_status(error: ClientError) -> int:
+    return error.response["ResponseMetadata"]["HTTPStatusCode"]
+
+
+def _convert_error(key: str, error: Exception) -> UnavailableError:
+    """Not every failure is a `BotoCoreError`: a TLS error within a body is urllib3's."""
+    message = f"the archive request for {key} failed: {error}"
+    if isinstance(error, IncompleteReadError | ResponseStreamingError):
+        return BrokenObjectError(message)
+    if isinstance(error, ClientError):
+        code = error.response["Error"].get("Code")
+        if code == "SlowDown" or _get_status(error) == HTTPStatus.TOO_MANY_REQUESTS:
+            return ThrottledError(message)
+        if code == "InvalidObjectState":
+            return ColdObjectError(
+                f"archive object {key} is in a cold storage class. It is not lost, but nobody can "
+                "read it until you restore it at the store"
+            )
+        if code == "InternalError":
+            return BrokenObjectError(message)
+    return UnavailableError(message)
 
 
 class S3Archive:
@@ -150,18 +178,54 @@ class S3Archive:
         # An encrypting store's ETag does not show that it checked the MD5.
         is_confirmed = await self._send_request(key, put_object)
         if not is_confirmed and await self.read_object(key, len(data)) != data:
-            await self.delete_object(key)
+            with suppress(VersionsKeptError):
+                await self.delete_object(key)
             raise UnavailableError(f"archive object {key} differs from what was just written")
 
     async def delete_object(self, key: str) -> None:
-        await self._send_request(
+        reply = await self._send_request(
             key, lambda: self._client.delete_object(Bucket=self._bucket, Key=key)
         )
+        if reply.get("DeleteMarker") and (
+            refusal := await self._send_request(key, lambda: self._delete_versions(key))
+        ):
+            raise VersionsKeptError(
+                f"bucket {self._bucket} has versioning, and keeps the bytes of deleted objects; "
+                "allow s3:ListBucketVersions and s3:DeleteObjectVersion, or let a lifecycle rule "
+                f"expire noncurrent versions ({refusal})"
+            )
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        def list_pages() -> list[str]:
+            paginator = self._client.get_paginator("list_objects_v2")
+            pages = paginator.paginate(Bucket=self._bucket, Prefix=prefix)
+            return [item["Key"] for page in pages for item in page.get("Contents", ())]
+
+        return sorted(await self._send_request(prefix, list_pages))
+
+    def _delete_versions(self, key: str) -> str | None:
+        """Return the code with which the store refuses that, if it does.
+
+        The markers go last, or an older version would become current again.
+        """
+        try:
+            paginator = self._client.get_paginator("list_object_versions")
+            pages = list(paginator.paginate(Bucket=self._bucket, Prefix=key))
+            versions = [item for page in pages for item in page.get("Versions", ())]
+            markers = [item for page in pages for item in page.get("DeleteMarkers", ())]
+            # A current version is a write that followed this deletion.
+            for item in (*(item for item in versions if not item["IsLatest"]), *markers):
+                if item["Key"] == key:
+                    version_id = item["VersionId"]
+                    self._client.delete_object(Bucket=self._bucket, Key=key, VersionId=version_id)
+        except ClientError as error:
+            if _get_status(error) not in _REFUSAL_STATUSES:
+                raise
+            return error.response["Error"].get("Code") or str(_get_status(error))
+        return None
 
     async def _send_request(self, key: str, send: Callable[[], ResultT]) -> ResultT:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._threads, send)
         except Exception as error:
-            # Not every failure is a `BotoCoreError`: a TLS error within a body is urllib3's.
-            error_type = ThrottledError if _is_throttled(error) else UnavailableError
-            raise error_type(f"the archive request for {key} failed: {error}") from error
+            raise _convert_error(key, error) from error

@@ -18,6 +18,7 @@ from roundledger.server.aggregator.store.backups import BackupStore
 from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
+from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
 from roundledger.server.aggregator.store.verified import (
@@ -47,6 +48,7 @@ class StripeStore:
         disk: Disk,
         space: DiskSpace,
         archive: ArchiveClient | None,
+        backup_archive: ArchiveClient | None,
     ) -> None:
         self.stripe = stripe
         self.ledger = ledger
@@ -67,6 +69,11 @@ class StripeStore:
             disk, stripe, self.archive, self.record_damage, self.list_update_digests
         )
         self.backups = BackupStore(stripe, ledger, disk, self.history)
+        self.remote_backups = (
+            RemoteBackups(backup_archive, ledger.state.run_id, stripe, self.changes)
+            if backup_archive
+            else None
+        )
         self.deltas: LruCache[Digest, Buffer] = LruCache(stripe.count_cacheable(stripe.delta_bytes))
         # Final rounds whose files are missing or damaged.
         self.incomplete_rounds: set[int] = set()
