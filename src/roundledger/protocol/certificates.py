@@ -76,6 +76,12 @@ class Certificate(Record, frozen=True):
     cosignatures: tuple[Cosignature, ...]
 
 
+class CertificateEvidence(Record, frozen=True, tag="certificate"):
+    """A certificate in a proof file."""
+
+    certificate: Certificate
+
+
 class InclusionProof(Record, frozen=True):
     certificate: Certificate
     header: SignedHeader

@@ -103,6 +103,19 @@ class ConfirmReferee(Record, frozen=True, tag="confirm_referee"):
     instance: RefereeInstance
 
 
+class RestoreId(NamedRecord, frozen=True, kw_only=True):
+    """One start of a majority of the replicas on copies of their directories."""
+
+    # Random, and drawn after that start.
+    nonce: Unsigned
+
+
+class ContinueInPlace(Record, frozen=True, tag="continue_in_place"):
+    """The copies are of the run's latest state, so the replicas may extend the ledger again."""
+
+    restore: RestoreId
+
+
 class Withdraw(Record, frozen=True, tag="withdraw"):
     """Tell users not to use the checkpoints of some rounds. The rounds themselves do not change."""
 
@@ -166,6 +179,7 @@ Action = (
     | ExcludeData
     | RemoveData
     | Probation
+    | ContinueInPlace
 )
 
 

@@ -9,6 +9,7 @@ from roundledger.protocol.certificates import (
     CreditNotice,
     InclusionProof,
 )
+from roundledger.protocol.certificates import CertificateEvidence as CertificateEvidence
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.enrollment import Enrollment
@@ -21,10 +22,6 @@ from roundledger.protocol.merkle import MerkleProof
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 CERTIFICATE_NAME = "certificate.proof"
-
-
-class CertificateEvidence(Record, frozen=True, tag="certificate"):
-    certificate: Certificate
 
 
 class InclusionEvidence(Record, frozen=True, tag="inclusion"):
