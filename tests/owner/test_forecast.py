@@ -140,6 +140,37 @@ def test_plan_names_the_setting_that_limits_the_pace(options, setting, expected_
     assert report["pace"] == pytest.approx(expected_pace, abs=0.06)
 
 
+@pytest.mark.parametrize(
+    ("options", "cause", "expected_seconds"),
+    [
+        # An update and a delta have 157 Mbit each, and the slowest hosts compute for 61.2 s.
+        (["--server-mbit=100", "--uplink-mbit=1"], "942.2 s (--server-mbit)", 942 + 17 + 867),
+        (["--downlink-mbit=1"], "157.0 s (--downlink-mbit)", 157 + 61 + 8),
+        (["--uplink-mbit=2"], "78.5 s (--uplink-mbit)", 9.4 + 61.2 + 78.5),
+        (["--aggregator-mbit=100"], "the fullest aggregator", 9.4 + 17.1 + 163),
+        (["--hosts=6000"], "the fullest aggregator", 94 + 17 + 135),
+    ],
+)
+def test_plan_lowers_the_pace_for_transfers(tmp_path, options, cause, expected_seconds):
+    (tmp_path / "run.toml").write_text(f"{LARGE_RUN_FILE}[rounds]\nhistory_bound = 8\n")
+    report = run_json("plan", tmp_path, *options)
+    assert cause in report["pace_limit"]
+    assert report["pace"] == pytest.approx(90 / expected_seconds, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("setting", "cause", "max_pace"),
+    [("round_seconds = 1", "the leader", 0.3), ("min_contributions = 6001", "exceeds --hosts", 0)],
+)
+def test_plan_lowers_the_pace_for_the_policy(tmp_path, setting, cause, max_pace):
+    (tmp_path / "run.toml").write_text(f"[rounds]\nhistory_bound = 8\n{setting}\n")
+    report = run_json(
+        "plan", tmp_path, "--hosts=6000", "--server-mbit=1e6", "--aggregator-mbit=1e6"
+    )
+    assert cause in report["pace_limit"]
+    assert report["pace"] <= max_pace
+
+
 @pytest.mark.parametrize("option", ["--hosts=0", "--audits-per-round=nan", "--dropout=1.0"])
 def test_plan_names_an_option_that_is_out_of_range(option):
     assert f"{option} is not in" in run_failing("plan", option)

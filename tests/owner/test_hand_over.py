@@ -185,7 +185,7 @@ def test_successor_has_the_terms_of_the_ledger(old, new):
         run_json("amend", name, old)
     edit_run_file(old, peak_rate=0.1, audit_rate=0.1, round_seconds=1, history_bound=9)
     run_json("hand-over", old, new, "--draft")
-    edit_run_file(old, peak_rate=0.75)
+    edit_run_file(old, peak_rate=0.75, history_bound=16)
     run_json("amend", "schedule", old)
     assert_refused_before_the_end(old, new, "peak_rate was amended from 0.5 to 0.75")
     edit_run_file(new, peak_rate=0.75)

@@ -1,14 +1,24 @@
 """A run trains at the rate that its owner chose."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 from msgspec.structs import replace
 
+from roundledger.client.reader import Reader
 from roundledger.owner.creation import create_run
 from roundledger.owner.parent import ParentRun
 from roundledger.owner.settings import RunSettings, ScheduleSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
 from tests.owner.test_hand_over import edit_run_file
-from tests.support.commands import run_failing
+from tests.support.commands import (
+    create_small_run,
+    list_orders,
+    run_command,
+    run_failing,
+    run_json,
+    start_cluster,
+)
 from tests.support.runs import TEST_TEXT
 
 
@@ -35,3 +45,35 @@ def test_amendment_that_cannot_change_a_weight_is_refused(tmp_path):
     edit_run_file(tmp_path, peak_rate=0)
     command = "amend", "schedule", tmp_path, "--output", tmp_path / "order"
     assert "learning rate 0" in run_failing(*command)
+
+
+@pytest.mark.parametrize("command", ["schedule", "audit-policy", "timing"])
+@pytest.mark.parametrize("edit", [{"rate_shift": 9}, {"parameter_count": 65}, {"name": '"a"'}])
+def test_amendment_refuses_an_edit_of_a_fixed_setting(tmp_path, command, edit):
+    create_small_run(tmp_path)
+    edit_run_file(tmp_path, **edit)
+    error = run_failing("amend", command, tmp_path, "--output", tmp_path / "order")
+    assert f"gives {min(edit)} the value" in error
+
+
+def test_amendment_reports_what_it_applies_and_refuses_a_decayed_schedule(tmp_path, monkeypatch):
+    create_small_run(tmp_path, replica_count=1)
+    with start_cluster(tmp_path):
+        assert "Nothing changes" in run_command("amend", "schedule", tmp_path).stderr
+        edit_run_file(tmp_path, audit_rate=0.5)
+        assert "to 0.5 needs `amend audit-policy`" in run_failing("amend", "schedule", tmp_path)
+        edit_run_file(tmp_path, peak_rate=0.25)
+        assert run_command("amend", "schedule", tmp_path).stderr.splitlines() == [
+            "The order changes peak_rate from 1.0 to 0.25.",
+            "Not applied: changing audit_rate from 1.0 to 0.5 needs `amend audit-policy`.",
+        ]
+
+        orders, status = list_orders(tmp_path), Mock(head_round=7, open_round=8)
+        monkeypatch.setattr(Reader, "fetch_status", AsyncMock(return_value=status))
+        edit_run_file(tmp_path, decay_start=2, decay_end=9)
+        assert "rate 0 by its round 9" in run_failing("amend", "schedule", tmp_path)
+        run_json("amend", "schedule", tmp_path, "--output", tmp_path / "order")
+        assert "rate 0 by its round 9" in run_failing("submit", tmp_path, tmp_path / "order")
+        assert list_orders(tmp_path) == orders
+        edit_run_file(tmp_path, decay_end=10)
+        run_json("amend", "schedule", tmp_path)

@@ -2,14 +2,13 @@
 
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.orders import (
     OutputOption,
-    issue_order,
     prepare_signing,
     print_notes,
     query_cluster,
@@ -18,6 +17,9 @@ from roundledger.cli.orders import (
 )
 from roundledger.cli.output import print_lines, print_report
 from roundledger.protocol.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from roundledger.client.session import Session
 
 app = typer.Typer()
 
@@ -29,18 +31,39 @@ _KEY_STEPS = f"{_COPY_STEP}, and restart all nodes together."
 _SUBMIT_STEP = "Then pass the file to `roundledger submit`."
 
 
+def _apply_run_file(directory: Path, command: str, output: Path | None, as_json: bool) -> None:
+    from roundledger.owner import amendments
+    from roundledger.owner.fixed_settings import check_fixed_settings
+    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.signing import Owner
+    from roundledger.storage.settings_files import read_settings
+
+    owner = Owner(directory)
+    settings = read_settings(owner.directory.run_file_path, RunSettings)
+    check_fixed_settings(owner.directory.run_file_path, settings)
+    if command == "schedule":
+        settings.check_schedule(owner.run.manifest.initial_step_count)
+    action = amendments.build_amendments(settings)[command]
+    prepare_signing(owner, output)
+
+    async def compare_with_ledger(session: "Session") -> list[str]:
+        notes = await amendments.describe_amendment(session, owner.run, settings, command)
+        await amendments.check_remaining_rate(session, owner.run, action)
+        return notes
+
+    notes = [f"The order has only the settings that `amend {command}` applies."]
+    if not output:
+        notes = query_cluster(owner.directory, compare_with_ledger)
+    sign_or_issue(owner, action, output, as_json)
+    print_notes(*notes)
+
+
 @app.command("audit-policy")
 def amend_audit_policy(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Apply the [audits] table of run.toml to later rounds."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.settings import RunSettings
-    from roundledger.protocol.orders import AmendAuditPolicy
-    from roundledger.storage.settings_files import read_settings
-
-    settings = read_settings(RunDirectory(directory).run_file_path, RunSettings)
-    issue_order(directory, AmendAuditPolicy(settings.audits.build_policy()), output, as_json)
+    _apply_run_file(directory, "audit-policy", output, as_json)
 
 
 @app.command("schedule")
@@ -48,16 +71,7 @@ def amend_schedule(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Apply the [training.schedule] table of run.toml to rounds that have not opened."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.settings import RunSettings
-    from roundledger.protocol.orders import AmendSchedule
-    from roundledger.storage.settings_files import read_settings
-
-    run_directory = RunDirectory(directory)
-    settings = read_settings(run_directory.run_file_path, RunSettings)
-    settings.check_schedule(run_directory.read_run().manifest.initial_step_count)
-    action = AmendSchedule(settings.training.schedule.build_schedule())
-    issue_order(directory, action, output, as_json)
+    _apply_run_file(directory, "schedule", output, as_json)
 
 
 @app.command("timing")
@@ -65,14 +79,7 @@ def amend_timing(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Apply the round length, the window and the timeouts of run.toml."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.settings import RunSettings
-    from roundledger.protocol.orders import AmendTiming
-    from roundledger.storage.settings_files import read_settings
-
-    policy = read_settings(RunDirectory(directory).run_file_path, RunSettings).build_policy()
-    action = AmendTiming(*(getattr(policy, name) for name in AmendTiming.__struct_fields__))
-    issue_order(directory, action, output, as_json)
+    _apply_run_file(directory, "timing", output, as_json)
 
 
 @app.command("add-referee")

@@ -185,6 +185,7 @@ def submit_order_file(
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
+    from roundledger.owner.amendments import check_remaining_rate
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.orders import submit_signed_orders
     from roundledger.owner.renumbering import sign_orders_again
@@ -198,6 +199,7 @@ def submit_order_file(
         await _check_removals(run_directory, session, orders)
         for order in orders:
             await _check_recommended_round(session, order.body.action)
+            await check_remaining_rate(session, run_directory.read_run(), order.body.action)
         if owner is None:
             await submit_signed_orders(session, orders)
             return orders

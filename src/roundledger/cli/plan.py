@@ -14,6 +14,7 @@ from roundledger.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from roundledger.owner.forecast.audits import AuditForecast
     from roundledger.owner.forecast.disks import DiskForecast
+    from roundledger.owner.forecast.pace import PaceLimit
     from roundledger.owner.forecast.resources import ResourceForecast
 
 MIN_DEFAULT_AUDITORS = 3
@@ -52,12 +53,16 @@ def plan_run(
     ] = None,
     dropout: Annotated[float, typer.Option(help="The chance that a host misses a round.")] = 0.08,
     downlink_mbit: Annotated[float, typer.Option(help="A host's downlink, in Mbit/s.")] = 100,
+    uplink_mbit: Annotated[float, typer.Option(help="A host's uplink, in Mbit/s.")] = 20,
     server_mbit: Annotated[
-        float, typer.Option(help="What all servers and caches can send together, in Mbit/s.")
+        float, typer.Option(help="What all servers can send, and receive, together, in Mbit/s.")
     ] = 10_000,
+    aggregator_mbit: Annotated[
+        float, typer.Option(help="What one aggregator can verify and store, in Mbit/s.")
+    ] = 1200,
     as_json: JsonOption = False,
 ) -> None:
-    """Forecast what an audit capacity buys, and the bandwidth and storage per day."""
+    """Forecast the pace, what an audit capacity buys, and the bandwidth and storage per day."""
     from msgspec.structs import asdict, replace
 
     from roundledger.ledger.audits.explanations import describe_assurance
@@ -67,11 +72,13 @@ def plan_run(
     from roundledger.owner.forecast.deltas import recommend_delta
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
+    from roundledger.owner.forecast.pace import Links, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.models import prepare_model
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
+    links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
     settings, recipe = RunSettings(), None
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
@@ -96,6 +103,8 @@ def plan_run(
     resources = forecast_resources(settings, workload, recipe)
     disks = forecast_disks(settings, hosts, recipe)
     audits = forecast_audits(settings.build_policy(), workload)
+    if limits := list_pace_limits(settings, workload, links, resources, audits):
+        audits = replace(audits, pace=limits[0].pace, pace_limit=limits[0].reason)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     delta, delta_lines = None, []
     if (recipe or settings.training.build_recipe()).delta_codec.name.is_sparse:
@@ -103,8 +112,7 @@ def plan_run(
             resources.parameter_count,
             settings.rounds.round_seconds,
             workload.participant_count,
-            downlink_mbit,
-            server_mbit,
+            links,
         )
         delta_lines.append(
             f"With balanced updates, the recommended delta_codec has entries_per_chunk = "
@@ -117,11 +125,13 @@ def plan_run(
             **asdict(resources),
             **asdict(disks),
             "ledger_bytes_per_day": ledger_bytes,
+            "pace_limits": limits,
             "recommended_delta": delta,
         },
         describe_assurance(settings.audits.build_policy()),
         f"{hosts:,} hosts with {dropout:.0%} dropout, of which {auditing_share:.0%} audit, and "
         f"{auditors:,} dedicated auditors with {audits_per_round:,g} audits per round:",
+        *_describe_pace(audits.pace, limits),
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
         f"{resources.parameter_count:,} parameters:",
@@ -129,6 +139,7 @@ def plan_run(
         "Disk space of the aggregators, besides that growth:",
         *_format_rows(_describe_disks(disks)),
         *delta_lines,
+        "The pace assumes that the disks and the archive keep up, and that no node fails.",
         as_json=as_json,
     )
 
@@ -137,11 +148,16 @@ def _format_rows(rows: dict[str, str]) -> list[str]:
     return [f"  {label:<19} {text}" for label, text in rows.items()]
 
 
+def _describe_pace(pace: float, limits: list[PaceLimit]) -> list[str]:
+    hint = f", because {limits[0].reason}" if limits else ""
+    rows = [{"pace": f"{pace:.0%} of the scheduled round rate{hint}"}]
+    rows += ({"also at most": f"{item.pace:.0%}, because {item.reason}"} for item in limits[1:])
+    return [line for row in rows for line in _format_rows(row)]
+
+
 def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str, str]:
     lag_rounds, timed_count = forecast.finality_lag_rounds, forecast.timed_fakes_finalized
-    hint = f", because {forecast.pace_limit}" if forecast.pace_limit else ""
     return {
-        "pace": f"{forecast.pace:.0%} of the scheduled round rate{hint}",
         "finality lag": f"{lag_rounds:.1f} round lengths ({lag_rounds * round_seconds:,.0f} s)",
         "rollback depth": f"{forecast.rollback_depth_rounds:.1f} rounds per conviction",
         "one-time fake": f"if inconspicuous, escapes {forecast.escape_rate:.0%} of the time, or "

@@ -30,6 +30,7 @@ def _iterate_fixed_values(
         yield "program", training.program, recipe.program.name
     if settings.model is None or training.stripe_count > 1:
         yield "stripe_count", training.stripe_count, recipe.stripe_count
+    yield "name", settings.name, manifest.name
     yield "seed", training.seed, recipe.seed
     yield "error_feedback", training.error_feedback, recipe.optimizer.error_feedback
     if training.rate_shift is not None:
@@ -42,10 +43,12 @@ def _iterate_fixed_values(
             round(training.weight_decay * MILLION) / MILLION,
             recipe.weight_decay_ppm / MILLION,
         )
-    known = find_program_class(recipe.program.name).SETTINGS
-    omitted = {name: item.default for name, item in known.items() if item.is_optional}
     for name, value in training.program_settings.items():
-        yield name, value, recipe.program.settings.get(name, omitted.get(name))
+        signed_value = recipe.program.settings.get(name)
+        if signed_value is None:  # Only then does an amendment need the run's plug-in.
+            setting = find_program_class(recipe.program.name).SETTINGS.get(name)
+            signed_value = setting.default if setting and setting.is_optional else None
+        yield name, value, signed_value
     for name in ("update_codec", "delta_codec"):
         if codec := getattr(training, name):
             yield name, codec.build_spec(), getattr(recipe, name)
@@ -64,5 +67,6 @@ def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> None:
         if value != signed_value:
             raise ConfigurationError(
                 f"{run_file_path} gives {name} the value {value}, but the run is signed with "
-                f"{signed_value} and ignores the edit; undo it, or plan from a copy of the file"
+                f"{signed_value} and ignores the edit; undo it. `hand-over` can start a run with "
+                "that value, and `plan` takes a copy of the file"
             )

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.owner.forecast.pace import Links
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs import create_codec
 
@@ -21,19 +21,15 @@ def recommend_delta(
     parameter_count: int,
     round_seconds: float,
     participant_count: int,
-    downlink_mbit: float,
-    server_mbit: float,
+    links: Links,
 ) -> DeltaRecommendation:
     """Assume that each round grows by the time in which all participants download the delta."""
-    for name, value in (("downlink-mbit", downlink_mbit), ("server-mbit", server_mbit)):
-        if not value >= 1:
-            raise ConfigurationError(f"--{name}={value} must be at least 1")
-    bytes_per_second = min(downlink_mbit, server_mbit / participant_count) * 1e6 / 8
     candidates = []
     for entry_count in _MEASURED_ROUNDS:
         codec = create_codec(CodecSpec(CodecName.TOP_K, entry_count, value_bits=1))
         size = codec.get_encoded_bytes(parameter_count)
-        candidates.append(DeltaRecommendation(entry_count, size, size / bytes_per_second))
+        seconds = links.compute_download_seconds(size, participant_count)
+        candidates.append(DeltaRecommendation(entry_count, size, seconds))
 
     def estimate_seconds(item: DeltaRecommendation) -> float:
         return _MEASURED_ROUNDS[item.entries_per_chunk] * (round_seconds + item.download_seconds)
