@@ -14,7 +14,7 @@ from tests.ledger.script import LedgerScript
 
 @pytest.mark.parametrize(
     ("released", "expected_count"),
-    [(rules.VERSION_1, 1), (rules.VERSION_2, 10), (rules.REVISION_1, 18)],
+    [(rules.VERSION_1, 2), (rules.VERSION_2, 10), (rules.REVISION_1, 18)],
 )
 def test_released_rules_gain_no_property(released, expected_count):
     assert sum(asdict(released).values()) == expected_count

@@ -14,7 +14,7 @@ loop.run(run_scenario())
 """
 
 from collections import namedtuple
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from random import Random
 
 from roundledger.client.compute import ComputeEngine
@@ -37,7 +37,7 @@ from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.storage.disk import StorageError
 from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.disk import MemoryDisk
-from tests.simulation.network import SimulatedNetwork
+from tests.simulation.network import SimulatedNetwork, UrlTransport
 from tests.support.observation import select_events, wait_for_state
 from tests.support.runs import derive_seed
 
@@ -61,6 +61,9 @@ class SimulatedCluster:
         self.aggregator_settings = AggregatorSettings()
         self.referee_settings = RefereeSettings()
         self.archive = self.backup_archive = None
+        self.parent_closing = None
+        # By URL: the network and the name of a node of another run.
+        self.related_nodes = {}
         manifest = self.run.manifest
         node_counts = {
             NodeRole.REPLICA: len(manifest.replica_keys),
@@ -141,6 +144,8 @@ class SimulatedCluster:
             self.disks[name],
             self.create_random(),
             node_disk=self.node_disks[name],
+            parent_closing=self.parent_closing,
+            connect_url=lambda url, _: nullcontext(UrlTransport(self.related_nodes, name)),
         )
         if role == NodeRole.REPLICA:
             keys = [keyed_run.replica_keys[index]]

@@ -158,3 +158,18 @@ class SimulatedTransport:
             return decode(outcome, endpoint.reply_type)
         except DecodingError as error:
             raise UnavailableError(f"{node_name} sent a malformed reply: {error}") from error
+
+
+class UrlTransport:
+    """Reaches the nodes of other runs, each on its own network."""
+
+    def __init__(self, nodes_by_url, source_name):
+        self._nodes_by_url = nodes_by_url
+        self._source_name = f"related-{source_name}"
+
+    async def call(self, url, endpoint, request, *, timeout_ms):
+        if url not in self._nodes_by_url:
+            raise UnavailableError(f"{url} refused the connection")
+        network, node_name = self._nodes_by_url[url]
+        transport = network.create_transport(self._source_name)
+        return await transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)

@@ -128,7 +128,10 @@ def _ask_ancestors(
 
     from roundledger.verify.ancestry import fetch_ancestry
 
-    ancestry = asyncio.run(fetch_ancestry(findings.run.manifest, sources, findings.ancestry))
+    logged = findings.certificate.finalization.ancestors if findings.certificate else ()
+    ancestry = asyncio.run(
+        fetch_ancestry(findings.run.manifest, sources, findings.ancestry, logged)
+    )
     findings = findings.add_ancestry(ancestry)
     try:
         ancestry.require_checked()

@@ -7,6 +7,7 @@ Start at `transition`, which applies an entry to the `state` through these rules
     rounds, admission, conditions    a round's steps, and the preconditions of each
     audits                           what is audited, by whom, and what a pass changes
     disputes, suspicions, variations verdicts, and whom they convict
+    related_runs, retirement         what other runs have found, and the end of verdicts
     revisions                        from which entry on changed rules apply
     rollback, bases                  what a verdict undoes, and which bases it taints
 

@@ -5,13 +5,15 @@ from typing import Any
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
+from roundledger.protocol.closing import verify_closing
+from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.manifest import Run, compute_run_id, verify_manifest
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 
 
@@ -51,6 +53,15 @@ def verify_command_signatures(run: Run, state: LedgerState, command: entries.Com
             verify_enrollment(run, enrollment)
         case entries.ApplyOrder(order):
             verify_signature(run.run_id, order, run.manifest.owner_key)
+        case entries.RecordReport(report):
+            # The transition checks that this run id is that of an ancestor or a successor.
+            other = verify_manifest(report.manifest, report.manifest.body.owner_key)
+            notice = verify_cosignatures(other, report.notice, report.notice.body.key_replacements)
+            for order in notice.finalization.signed_orders if notice.finalization else ():
+                verify_signature(other.run_id, order, other.manifest.owner_key)
+        case entries.RecordClosing(closing):
+            manifest = closing.body.certificate.manifest.body
+            verify_closing(closing, compute_run_id(manifest), manifest.owner_key)
         case _:
             for signed, signer_index in iterate_signed_statements(command):
                 verify_signature(run.run_id, signed, get_public_key(state, signer_index))

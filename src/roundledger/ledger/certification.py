@@ -5,8 +5,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from roundledger.ledger.audits.pardons import find_conviction, list_offenders
 from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.certificates import CreditNotice, Finalization
+from roundledger.protocol.certificates import CertifiedNotices, CreditNotice, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
@@ -78,6 +79,13 @@ def build_finalization(
         if number <= commit.round_number
         for item in items
     ]
+    withdrawals = (
+        item
+        for item in state.orders
+        if isinstance(item.body.action, Withdraw)
+        and item.body.action.includes_round(commit.round_number)
+    )
+    orders, ancestors = (*list_key_replacements(state), *withdrawals), list_ancestor_statuses(state)
     return Finalization(
         round_number=commit.round_number,
         checkpoint=state.build_checkpoint(commit),
@@ -94,15 +102,7 @@ def build_finalization(
             for advisory in state.advisories
             if advisory.slot.round_number <= commit.round_number
         ),
-        orders=(
-            *list_key_replacements(state),
-            *(
-                item
-                for item in state.orders
-                if isinstance(item.body.action, Withdraw)
-                and item.body.action.includes_round(commit.round_number)
-            ),
-        ),
+        orders=CertifiedNotices(ancestors=ancestors, orders=orders) if ancestors else orders,
     )
 
 

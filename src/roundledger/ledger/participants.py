@@ -6,6 +6,7 @@ from msgspec.structs import asdict, replace
 
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
+from roundledger.ledger.retirement import check_retirement
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
 from roundledger.protocol.enrollment import Enrollment
@@ -29,6 +30,7 @@ from roundledger.protocol.orders import (
     ReplaceBeacon,
     ReplaceReplicaKey,
     Resume,
+    Retire,
     Revoke,
     Withdraw,
 )
@@ -99,6 +101,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         check_removal(state, action)
     if isinstance(action, Pardon):
         check_pardon(state, action.participant_indexes)
+    if isinstance(action, Retire):
+        check_retirement(state)
     if isinstance(action, Resume) and state.is_ending:
         raise RejectedCommandError(
             f"the run was ended with round {state.last_round} and cannot be resumed"
@@ -142,6 +146,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         case RemoveData() as removal:
             # An export must reach this entry, which justifies the chunks that it lacks.
             state.removal, state.certificate_link = removal, state.link
+        case Retire():
+            state.is_retired = True
         case Withdraw():
             state.certificate_link = state.link
         case EndRun() | HandOver():

@@ -19,6 +19,7 @@ from roundledger.ledger.audits.state import (
     RoundAudits,
     create_audit_state,
 )
+from roundledger.ledger.related_runs.state import RelatedRuns, create_related_runs
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -220,6 +221,7 @@ class LedgerState(Struct):
     run_id: Digest
     manifest: AnyManifest
     audits: AuditState
+    related: RelatedRuns
     replica_keys: list[PublicKey]
     last_round: int | None
     chain_digest: Digest
@@ -233,6 +235,10 @@ class LedgerState(Struct):
     revision: int = 0
     is_paused: bool = False
     is_ending: bool = False
+    # The entry after which the run was complete, or 0.
+    completion_index: int = 0
+    # See `retirement`.
+    is_retired: bool = False
     amended_policy: PolicyV2 | None = None
     losses: LossHistory = field(default_factory=LossHistory)
     orders: list[Signed[Order]] = field(default_factory=list)
@@ -395,6 +401,7 @@ def create_state(run: Run) -> LedgerState:
         run_id=run.run_id,
         manifest=manifest,
         audits=create_audit_state(manifest),
+        related=create_related_runs(manifest),
         replica_keys=list(manifest.replica_keys),
         last_round=manifest.policy.last_round,
         chain_digest=run.run_id,

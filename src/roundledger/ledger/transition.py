@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.losses import record_late_loss
+from roundledger.ledger.related_runs.commands import apply_related_command, convict_enrolled_keys
+from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.revisions import activate_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
@@ -37,9 +39,13 @@ def apply_entry(state: LedgerState, encoded_entry: Buffer) -> Outcome:
         return Outcome(None)
     state.time_ms = max(state.time_ms, entry.time_ms)
     try:
-        return Outcome(entry.command, final_round=_apply_command(state, entry.command))
+        check_not_retired(state, entry.command)
+        final_round = _apply_command(state, entry.command)
     except RejectedCommandError as error:
         return Outcome(entry.command, rejection=str(error))
+    if not state.completion_index and state.is_run_complete:
+        state.completion_index = state.log_index
+    return Outcome(entry.command, final_round=final_round)
 
 
 def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
@@ -48,10 +54,13 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             pass
         case entries.Enroll(enrollment):
             participants.enroll_participant(state, enrollment)
+            convict_enrolled_keys(state, [enrollment.invite.body.participant_index])
         case entries.ApplyOrder(order):
             participants.apply_order(state, order)
         case entries.ActivateRevision():
             activate_revision(state, command)
+        case entries.RecordReport() | entries.RecordClosing():
+            apply_related_command(state, command)
 
         case entries.OpenRound(round_number):
             rounds.open_round(state, round_number)

@@ -23,6 +23,7 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.orders import Action
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
+from roundledger.protocol.related_runs import build_status
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.aggregation import StripeState
 from roundledger.training.registry import find_program_class
@@ -189,15 +190,16 @@ async def _ask_parent(
 
 def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
     """Refuse a checkpoint with an advisory, in its own run or in an ancestor."""
-    for item in (certificate, *ancestry.certificates):
-        if advisories := item.finalization.advisories:
-            raise ConfigurationError(
-                f"the parent checkpoint has an advisory: in run {item.run.run_id.hex()}, "
-                f"{describe_first_fake(advisories)}; continue from an earlier round"
-            )
-        for notice in item.finalization.withdrawals:
-            raise ConfigurationError(f"run {item.run.run_id.hex()}: {describe_withdrawal(notice)}")
     finalization = certificate.finalization
+    ancestry = ancestry.add_logged(finalization.ancestors)
+    for item in (build_status(certificate.run.manifest, finalization), *ancestry.list_statuses()):
+        if item.advisories:
+            raise ConfigurationError(
+                f"the parent checkpoint has an advisory: in run {item.run_id.hex()}, "
+                f"{describe_first_fake(item.advisories)}; continue from an earlier round"
+            )
+        for notice in item.withdrawals:
+            raise ConfigurationError(f"run {item.run_id.hex()}: {describe_withdrawal(notice)}")
     return ParentLink(
         certificate.run.run_id,
         finalization.round_number,

@@ -7,14 +7,14 @@ import msgspec
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import NamedRecord, Record, Unsigned
 from roundledger.protocol.history import Advisory, ChainLink, Conviction
 from roundledger.protocol.identifiers import (
     ParticipantField,
     PositiveRoundField,
 )
 from roundledger.protocol.losses import RoundLoss
-from roundledger.protocol.manifest import SignedManifest
+from roundledger.protocol.manifest import ParentLink, SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import (
@@ -28,6 +28,33 @@ from roundledger.protocol.signatures import (
 
 NONCE_BYTES = 16
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
+
+
+class AncestorStatus(NamedRecord, frozen=True, kw_only=True):
+    """What a ledger has logged about the checkpoint that it inherits from run `run_id`."""
+
+    advisories: tuple[Advisory, ...] = ()
+    # Inherited keys with a false pass in a later run, whose passes that run has not yet voided.
+    false_passer_count: Unsigned = 0
+    # That run is retired or restored, so its servers have nothing more to tell.
+    is_closed: bool = False
+    # The next ancestor, whose status follows this one if the ledger has logged it.
+    parent: ParentLink | None = None
+    parent_owner_key: PublicKey | None = None
+    parent_urls: tuple[str, ...] = ()
+    round_number: PositiveRoundField
+    run_id: Digest
+    # Of that run alone.
+    unaudited_count: Unsigned = 0
+    withdrawals: tuple[Withdraw, ...] = ()
+
+
+class CertifiedNotices(NamedRecord, frozen=True, kw_only=True):
+    """Replaces a `Finalization`'s list of orders once it has more than those to state."""
+
+    # The parent first.
+    ancestors: tuple[AncestorStatus, ...] = ()
+    orders: tuple[Signed[Order], ...] = ()
 
 
 class Finalization(Statement, frozen=True):
@@ -47,16 +74,28 @@ class Finalization(Statement, frozen=True):
     # Contributions of the lineage that nobody re-executed and whose executor was convicted later.
     unaudited_convicted_count: Unsigned
     advisories: tuple[Advisory, ...]
-    # Every replacement of a replica's key, then every withdrawal of this round.
-    orders: tuple[Signed[Order], ...]
+    # Read it through `signed_orders` and `ancestors`.
+    orders: tuple[Signed[Order], ...] | CertifiedNotices
+
+    @property
+    def signed_orders(self) -> tuple[Signed[Order], ...]:
+        """Every replacement of a replica's key, then every withdrawal of this round."""
+        return self.orders.orders if isinstance(self.orders, CertifiedNotices) else self.orders
+
+    @property
+    def ancestors(self) -> tuple[AncestorStatus, ...]:
+        return self.orders.ancestors if isinstance(self.orders, CertifiedNotices) else ()
 
     @property
     def key_replacements(self) -> tuple[Signed[Order], ...]:
-        return tuple(item for item in self.orders if not isinstance(item.body.action, Withdraw))
+        return tuple(
+            item for item in self.signed_orders if not isinstance(item.body.action, Withdraw)
+        )
 
     @property
     def withdrawals(self) -> list[Withdraw]:
-        return [item.body.action for item in self.orders if isinstance(item.body.action, Withdraw)]
+        actions = (item.body.action for item in self.signed_orders)
+        return [action for action in actions if isinstance(action, Withdraw)]
 
     @property
     def unaudited_count(self) -> int:

@@ -10,6 +10,7 @@ from roundledger.protocol.history import Advisory, Conviction
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.related_runs import KeyVerdict
 from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed, verify_signature
 
 
@@ -38,6 +39,8 @@ class ClosingStatement(NamedStatement, frozen=True, kw_only=True):
     reason: ClosingReason
     successor_run_id: Digest | None = None
     successor_urls: tuple[str, ...] = ()
+    # `list_verdicts` of the ledger. Only these convict an inherited key in a successor.
+    verdicts: tuple[KeyVerdict, ...] = ()
     withdrawals: tuple[Withdraw, ...] = ()
 
     @property

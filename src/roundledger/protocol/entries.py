@@ -5,6 +5,7 @@ from typing import Literal
 from roundledger.protocol.audits import AuditPass, Challenge
 from roundledger.protocol.beacon import ChainDerivation
 from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
@@ -13,6 +14,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.orders import Order
+from roundledger.protocol.related_runs import VerdictReport
 from roundledger.protocol.signatures import Signed
 
 
@@ -181,6 +183,18 @@ class ActivateRevision(Record, frozen=True, tag="revision"):
     revision: Literal[1, 2]
 
 
+class RecordReport(Record, frozen=True, tag="report"):
+    """The verdicts of an ancestor or a successor. From revision 2 on."""
+
+    report: VerdictReport
+
+
+class RecordClosing(Record, frozen=True, tag="closing"):
+    """The closing statement of an ancestor, or of this run. From revision 2 on."""
+
+    closing: Signed[ClosingStatement]
+
+
 Command = (
     Tick
     | Enroll
@@ -209,6 +223,8 @@ Command = (
     | RequestRechecks
     | ActivateRevision
     | RenewBeacon
+    | RecordReport
+    | RecordClosing
 )
 
 

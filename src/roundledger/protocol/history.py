@@ -89,6 +89,8 @@ class Offence(StrEnum):
     FALSE_HEADER = "false_header"
     FALSE_CHALLENGE = "false_challenge"
     FALSE_PASS = "false_pass"
+    # An ancestor or a successor convicted the key. The conviction's slot is of that run.
+    RELATED_RUN = "related_run"
 
 
 class Conviction(Record, frozen=True):

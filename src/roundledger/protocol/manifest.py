@@ -241,8 +241,12 @@ def compute_majority(member_count: int) -> int:
     return member_count // 2 + 1
 
 
+def compute_run_id(manifest: Manifest) -> Digest:
+    return hash_values("run", manifest)
+
+
 def sign_manifest(manifest: Manifest, owner_key: SigningKey) -> Run:
-    run_id = hash_values("run", manifest)
+    run_id = compute_run_id(manifest)
     return verify_manifest(owner_key.sign(run_id, manifest), manifest.owner_key)
 
 
@@ -252,6 +256,6 @@ def verify_manifest(signed_manifest: SignedManifest, owner_key: PublicKey) -> Ru
         raise VerificationError(
             f"manifest has owner key {manifest.owner_key.hex()}, expected {owner_key.hex()}"
         )
-    run_id = hash_values("run", manifest)
+    run_id = compute_run_id(manifest)
     verify_signature(run_id, signed_manifest, owner_key)
     return Run(run_id, signed_manifest)

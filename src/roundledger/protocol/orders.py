@@ -138,6 +138,10 @@ class HandOver(Record, frozen=True, tag="hand_over"):
     system_roots: bool
 
 
+class Retire(Record, frozen=True, tag="retire"):
+    """Close a complete run: it takes no further challenge, verdict, pardon or withdrawal."""
+
+
 class ExcludeData(Record, frozen=True, tag="exclude_data"):
     """Becomes an `Exclusion` from the first round that has not opened yet. Version 2 only."""
 
@@ -176,6 +180,7 @@ Action = (
     | ConfirmReferee
     | Withdraw
     | HandOver
+    | Retire
     | ExcludeData
     | RemoveData
     | Probation

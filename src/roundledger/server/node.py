@@ -1,17 +1,20 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
 from collections.abc import Callable, Coroutine, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from random import Random
-from typing import Any, Protocol
+from typing import Any, NoReturn, Protocol
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
+from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Order
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Service, Transport
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.server.constants import Constants
 from roundledger.server.health.observations import NodeObservations
 from roundledger.server.problems import ProblemRegistry
@@ -28,6 +31,13 @@ class RestartRequestedError(RoundledgerError):
         self.repair_disk = repair_disk
 
 
+UrlConnector = Callable[[str, PublicKey], AbstractAsyncContextManager[Transport]]
+
+
+def _refuse_url(url: str, owner_key: PublicKey) -> NoReturn:
+    raise UnavailableError(f"this node has no transport to {url}")
+
+
 @dataclass(frozen=True)
 class NodeContext:
     run: Run
@@ -42,6 +52,10 @@ class NodeContext:
     inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
     # What a restored run inherits besides. Replicas log them before any enrollment.
     initial_orders: Sequence[Signed[Order]] = ()
+    # The closing statement of a restored run's parent, which the leader logs.
+    parent_closing: Signed[ClosingStatement] | None = None
+    # Given a URL of another run and its owner's key, opens a transport whose node name is the URL.
+    connect_url: UrlConnector = _refuse_url
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4

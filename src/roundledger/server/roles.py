@@ -8,13 +8,17 @@ from itertools import islice
 
 from msgspec import structs
 
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.tls import ServerTrust
 from roundledger.protocol.api.ownership import InheritedInvite
+from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import verify_signature
+from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
+from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
 
 
 def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite]:
@@ -28,13 +32,27 @@ def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, Inherited
     return invites
 
 
+def _read_parent_closing(directory: NodeDirectory, run: Run) -> Signed[ClosingStatement] | None:
+    path = directory.path / PARENT_CLOSING_NAME
+    return read_closing_file(path) if run.manifest.parent and path.exists() else None
+
+
+def _connect_url(url: str, owner_key: PublicKey) -> HttpTransport:
+    return HttpTransport({url: url}, ServerTrust(owner_key, system_roots=True))
+
+
 def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
     match config.role:
         case NodeRole.REPLICA:
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
-            context = replace(context, inherited_invites=_read_own_invites(directory, context.run))
+            context = replace(
+                context,
+                inherited_invites=_read_own_invites(directory, context.run),
+                parent_closing=_read_parent_closing(directory, context.run),
+                connect_url=_connect_url,
+            )
             return Replica(context, config.settings.replica, keys, beacons)
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)

@@ -1,16 +1,19 @@
 """The runs that a run continues. Their ledgers can gain an advisory after it has started."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import product, zip_longest
+from itertools import count, product, zip_longest
+
+from msgspec import structs
 
 from roundledger.client.connection import connect_run
 from roundledger.network.tls import CertificateId
-from roundledger.protocol.certificates import Certificate, Finalization
+from roundledger.protocol.certificates import AncestorStatus, Certificate, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ForkError, RoundledgerError, VerificationError
 from roundledger.protocol.manifest import Manifest, ParentLink
+from roundledger.protocol.related_runs import build_status, merge_statuses
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.certificates import (
@@ -41,17 +44,56 @@ class Ancestry:
     unchecked: ParentLink | None = None
     # An ancestor's contradiction of its successor or of a stored certificate. It stays unchecked.
     fork: ForkError | None = None
+    # What the run's own ledger has logged, the parent first.
+    logged: tuple[AncestorStatus, ...] = ()
+    # The answers of runs behind a closed one, which no chain of certificates reaches.
+    detached: tuple[AncestorStatus, ...] = ()
 
     @property
     def unaudited_count(self) -> int:
-        checked_count = sum(item.finalization.unaudited_count for item in self.certificates)
+        statuses = self.list_statuses()
         # Not `unchecked`, of which a stored certificate can be known.
-        link = self.certificates[-1].run.manifest.parent if self.certificates else self.unchecked
-        return checked_count + (link.unaudited_count if link else 0)
+        link = statuses[-1].parent if statuses else self.unchecked
+        return sum(item.unaudited_count for item in statuses) + (
+            link.unaudited_count if link else 0
+        )
 
     @property
     def has_advisory(self) -> bool:
-        return any(item.has_advisory for item in self.certificates)
+        return any(item.advisories or item.withdrawals for item in self.list_statuses())
+
+    def list_statuses(self) -> list[AncestorStatus]:
+        """Combine all that is known of each ancestor, the parent first."""
+        statuses: dict[Digest, AncestorStatus] = {}
+
+        def add_statuses(items: Iterable[AncestorStatus]) -> None:
+            for item in items:
+                held = statuses.get(item.run_id, item)
+                # Their ages are unknown, so the counts that claim less prevail.
+                statuses[item.run_id] = structs.replace(
+                    merge_statuses(held, item, is_newer=False),
+                    false_passer_count=max(held.false_passer_count, item.false_passer_count),
+                    unaudited_count=max(held.unaudited_count, item.unaudited_count),
+                )
+
+        add_statuses(self.logged)
+        for item in self.certificates:
+            add_statuses((build_status(item.run.manifest, item.finalization),))
+            add_statuses(item.finalization.ancestors)
+        add_statuses(self.detached)
+        return list(statuses.values())
+
+    def find_status(self, link: ParentLink) -> AncestorStatus | None:
+        return next((item for item in self.list_statuses() if item.run_id == link.run_id), None)
+
+    def add_logged(self, logged: Sequence[AncestorStatus]) -> "Ancestry":
+        """Include what a certificate of the run states. A closed ancestor needs no answer."""
+        result = replace(self, logged=(*self.logged, *logged))
+        while (link := result.unchecked) and (status := result.find_status(link)):
+            if not status.is_closed:
+                break
+            result = replace(result, unchecked=status.parent)
+        return result
 
     def get_finalizations(self) -> dict[Digest, Finalization]:
         """Return them by run id."""
@@ -75,7 +117,9 @@ class Ancestry:
             for pair in zip_longest(self.certificates, other.certificates)
         )
         longer = max(self, other, key=lambda item: len(item.certificates))
-        return Ancestry(tuple(certificates), longer.unchecked)
+        return Ancestry(tuple(certificates), longer.unchecked).add_logged(
+            self.logged + other.logged
+        )
 
 
 def verify_ancestry(manifest: Manifest, certificates: Sequence[Certificate]) -> Ancestry:
@@ -103,44 +147,63 @@ def _check_parent_checkpoint(link: ParentLink, parent: VerifiedCertificate) -> N
 
 
 async def fetch_ancestry(
-    manifest: Manifest, sources: AncestorSources, stored: Ancestry | None = None
+    manifest: Manifest,
+    sources: AncestorSources,
+    stored: Ancestry | None = None,
+    logged: Sequence[AncestorStatus] = (),
 ) -> Ancestry:
-    """A `stored` certificate stands in for a silent ancestor, and names the next one to ask."""
-    certificates: list[VerifiedCertificate] = []
-    unchecked, held_certificates = None, iter(stored.certificates if stored else ())
-    fork = None
-    while link := manifest.parent:
-        held = next(held_certificates, None)
+    """Ask each ancestor that is not closed. `logged` is from a certificate of the run.
+
+    A `stored` certificate or a logged status stands in for a silent one, and names the next.
+    """
+    ancestry, held_certificates = (
+        Ancestry(logged=tuple(logged)),
+        stored.certificates if stored else (),
+    )
+    link, urls = manifest.parent, manifest.parent_urls
+    owner_key: PublicKey | None = manifest.parent_owner_key or manifest.owner_key
+    for depth in count():
+        if link is None or owner_key is None:
+            break
+        held = held_certificates[depth] if depth < len(held_certificates) else None
+        parent, known = None, ancestry.find_status(link)
+        is_closed = known is not None and known.is_closed
         try:
-            if parent := await _fetch_parent(manifest, link, sources):
+            if not is_closed and (parent := await _fetch_parent(link, urls, owner_key, sources)):
                 _check_parent_checkpoint(link, parent)
             if parent and held:
                 check_current_certificate(held.finalization, parent.finalization)
         except ForkError as error:
-            parent, fork = None, fork or ForkError(f"ancestor run {link.run_id.hex()}: {error}")
+            fork = ancestry.fork or ForkError(f"ancestor run {link.run_id.hex()}: {error}")
             if not sources.allows_fork:
                 raise fork from error
-        if parent is None:
-            unchecked = unchecked or link
-        if (parent := parent or held) is None:
+            parent, ancestry = None, replace(ancestry, fork=fork)
+        if parent is None and not is_closed:
+            ancestry = replace(ancestry, unchecked=ancestry.unchecked or link)
+        if (parent := parent or held) and depth == len(ancestry.certificates):
+            ancestry = replace(ancestry, certificates=(*ancestry.certificates, parent))
+        elif parent:
+            own = build_status(parent.run.manifest, parent.finalization)
+            detached = (*ancestry.detached, own, *parent.finalization.ancestors)
+            ancestry = replace(ancestry, detached=detached)
+        if (status := ancestry.find_status(link)) is None:
             break
-        certificates.append(parent)
-        manifest, sources = parent.run.manifest, replace(sources, revoked=frozenset())
-    return Ancestry(tuple(certificates), unchecked, fork)
+        link, urls, owner_key = status.parent, status.parent_urls, status.parent_owner_key
+        sources = replace(sources, revoked=frozenset())
+    return ancestry
 
 
 def _iterate_candidates(
-    manifest: Manifest, sources: AncestorSources
+    urls: Sequence[str], owner_key: PublicKey, sources: AncestorSources
 ) -> Iterator[tuple[Sequence[str], PublicKey]]:
-    url_groups = [*([url] for url in sources.urls), manifest.parent_urls]
-    owner_keys = [manifest.parent_owner_key or manifest.owner_key, *sources.owner_keys]
-    return product(filter(None, url_groups), dict.fromkeys(owner_keys))
+    url_groups = [*([url] for url in sources.urls), urls]
+    return product(filter(None, url_groups), dict.fromkeys([owner_key, *sources.owner_keys]))
 
 
 async def _fetch_parent(
-    manifest: Manifest, link: ParentLink, sources: AncestorSources
+    link: ParentLink, own_urls: Sequence[str], own_key: PublicKey, sources: AncestorSources
 ) -> VerifiedCertificate | None:
-    for urls, owner_key in _iterate_candidates(manifest, sources):
+    for urls, owner_key in _iterate_candidates(own_urls, own_key, sources):
         notice = None
         with suppress(RoundledgerError):
             async with connect_run(

@@ -1,10 +1,11 @@
 """Verification of certificates and inclusion proofs from the owner's public key alone."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from itertools import zip_longest
 from typing import cast
 
 from roundledger.protocol.certificates import (
+    AncestorStatus,
     Attestation,
     Certificate,
     Cosigned,
@@ -13,15 +14,15 @@ from roundledger.protocol.certificates import (
     LedgerNotice,
 )
 from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.errors import ForkError, VerificationError
-from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
+from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
-from roundledger.protocol.orders import HandOver, Order, ReplaceReplicaKey
+from roundledger.protocol.orders import HandOver, Order
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import (
     PublicKey,
     Signed,
-    StatementT,
     parse_public_key,
     verify_signature,
 )
@@ -47,7 +48,11 @@ class VerifiedCertificate:
 
     @property
     def has_advisory(self) -> bool:
-        return bool(self.finalization.advisories or self.finalization.withdrawals)
+        stated: list[Finalization | AncestorStatus] = [
+            self.finalization,
+            *self.finalization.ancestors,
+        ]
+        return any(item.advisories or item.withdrawals for item in stated)
 
     def list_unanswered_checks(self) -> tuple[str, ...]:
         """Return keys of `findings.CHECK_DESCRIPTIONS`, for a certificate from a server."""
@@ -61,21 +66,6 @@ class VerifiedCertificate:
         return self.finalization.unaudited_count + (parent.unaudited_count if parent else 0)
 
 
-def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) -> list[PublicKey]:
-    replica_keys = list(run.manifest.replica_keys)
-    sequence_number = 0
-    for signed_order in key_replacements:
-        order = verify_signature(run.run_id, signed_order, run.manifest.owner_key)
-        action = order.action
-        if not isinstance(action, ReplaceReplicaKey) or action.replica_index >= len(replica_keys):
-            raise VerificationError(f"order {order.sequence_number} replaces no replica's key")
-        if order.sequence_number <= sequence_number:
-            raise VerificationError("the certificate's key replacements are out of sequence")
-        sequence_number = order.sequence_number
-        replica_keys[action.replica_index] = action.public_key
-    return replica_keys
-
-
 def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> VerifiedCertificate:
     """Raise unless every cosignature is valid and a majority of the replicas signed."""
     owner_key = parse_public_key(owner_key)
@@ -83,28 +73,9 @@ def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> 
     finalization = certificate.finalization
     cosigned = Cosigned(finalization, certificate.cosignatures)
     verify_cosignatures(run, cosigned, finalization.key_replacements)
-    for order in finalization.orders:
+    for order in finalization.signed_orders:
         verify_signature(run.run_id, order, owner_key)
     return VerifiedCertificate(run, certificate)
-
-
-def verify_cosignatures(
-    run: Run, cosigned: Cosigned[StatementT], key_replacements: Sequence[Signed[Order]]
-) -> StatementT:
-    replica_keys = _derive_replica_keys(run, key_replacements)
-    signer_keys = set()
-    for cosignature in cosigned.cosignatures:
-        index = cosignature.replica_index
-        if index >= len(replica_keys) or replica_keys[index] in signer_keys:
-            raise VerificationError(f"cosigner replica_index={index} is unknown or repeated")
-        signed = Signed(cosigned.body, cosignature.signature)
-        verify_signature(run.run_id, signed, replica_keys[index])
-        signer_keys.add(replica_keys[index])
-    if len(signer_keys) < (majority := compute_majority(len(replica_keys))):
-        raise VerificationError(
-            f"the {cosigned.body.DOMAIN} has {len(signer_keys)} cosignatures and needs {majority}"
-        )
-    return cosigned.body
 
 
 def verify_attestation(
@@ -152,6 +123,12 @@ def check_succession(held: Finalization, current: Finalization) -> None:
             "the server's ledger is a fork: its later certificate lacks the advisory for round "
             f"{missing[0].slot.round_number}"
         )
+    for status, later in zip_longest(held.ancestors, current.ancestors):
+        if status and not (later and set(status.advisories) <= set(later.advisories)):
+            raise ForkError(
+                "the server's ledger is a fork: its later certificate lacks what it had logged of "
+                f"ancestor run {status.run_id.hex()}"
+            )
     if (
         (current_index == held_index and current.as_of != held.as_of)
         or any(

@@ -31,6 +31,7 @@ from roundledger.protocol.certificates import (
     LedgerNotice,
 )
 from roundledger.protocol.checkpoints import Checkpoint
+from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import VerificationError
@@ -49,7 +50,6 @@ from roundledger.verify.certificates import (
     check_ledger_position,
     verify_attestation,
     verify_certificate,
-    verify_cosignatures,
     verify_handover,
 )
 from roundledger.verify.proof_files import (

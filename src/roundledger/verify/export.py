@@ -95,7 +95,10 @@ async def export_run(
             stored_ancestry = directory.read_ancestry()
         certificate = await _fetch_certificate(session, directory, held, round_number)
         ancestry = await fetch_ancestry(
-            run.manifest, ancestors or AncestorSources(), stored_ancestry
+            run.manifest,
+            ancestors or AncestorSources(),
+            stored_ancestry,
+            certificate.finalization.ancestors,
         )
         if stored_ancestry is None or ancestry.certificates != stored_ancestry.certificates:
             await asyncio.to_thread(directory.write_ancestry, ancestry)

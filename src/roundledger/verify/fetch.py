@@ -14,6 +14,7 @@ from roundledger.client.weights_cache import WeightsCache
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.history import Advisory, CommittedRound
 from roundledger.protocol.identifiers import (
@@ -34,6 +35,7 @@ from roundledger.verify.checkpoint_source import fetch_source
 from roundledger.verify.downloads import fetch_newest_certificate, fetch_verified_certificate
 from roundledger.verify.model_card import (
     describe_advisory,
+    describe_false_passers,
     describe_first_fake,
     describe_withdrawal,
 )
@@ -115,8 +117,6 @@ async def fetch_checkpoint(
     """
     output_directory = Path(output_directory)
     check_unused(output_directory, list_file_names(run.manifest.recipe))
-    ancestry = await fetch_ancestry(run.manifest, selection.ancestors)
-    _check_ancestry(ancestry, selection)
     if non_final := await _select_non_final_round(session, run, selection):
         certificate, (round_number, checkpoint, notices) = None, non_final
     else:
@@ -131,6 +131,9 @@ async def fetch_checkpoint(
         certificate = await _select_certificate(session, certificate, selection)
         finalization, notices = certificate.finalization, []
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
+    logged = certificate.finalization.ancestors if certificate else ()
+    ancestry = await fetch_ancestry(run.manifest, selection.ancestors, logged=logged)
+    _check_ancestry(ancestry, selection)
     recipe = run.manifest.recipe
     transport = _MeteredTransport(
         session.transport, WEIGHT_BYTES * recipe.parameter_count, report_progress
@@ -165,12 +168,17 @@ def _check_ancestry(ancestry: Ancestry, selection: Selection) -> None:
             f"the run continues from a checkpoint with {ancestry.unaudited_count} contributions "
             "that nobody re-executed, so none of its rounds is fully verified"
         )
-    for item in ancestry.certificates:
-        _check_withdrawals(item.run, item.finalization.withdrawals, selection)
-        if (advisories := item.finalization.advisories) and not selection.allow_advisory:
+    for item in ancestry.list_statuses():
+        _check_withdrawals(item.run_id, item.withdrawals, selection)
+        if item.advisories and not selection.allow_advisory:
             raise CheckpointRefusedError(
-                f"ancestor run {item.run.run_id.hex()} has an advisory: "
-                f"{describe_first_fake(advisories)}; pass --allow-advisory to accept that"
+                f"ancestor run {item.run_id.hex()} has an advisory: "
+                f"{describe_first_fake(item.advisories)}; pass --allow-advisory to accept that"
+            )
+        if item.false_passer_count and selection.fully_verified:
+            raise CheckpointRefusedError(
+                f"ancestor run {item.run_id.hex()}: {describe_false_passers(item)} No round that "
+                "continues it is fully verified"
             )
     if not selection.skip_ancestors:
         ancestry.require_checked()
@@ -196,7 +204,7 @@ async def _select_non_final_round(
     withdrawals = [
         item for item in incidents.withdrawals if item.includes_round(RoundNumber(round_number))
     ]
-    _check_withdrawals(run, withdrawals, selection)
+    _check_withdrawals(run.run_id, withdrawals, selection)
     notices = [
         *map(describe_advisory, incidents.advisories),
         *map(describe_withdrawal, withdrawals),
@@ -252,7 +260,7 @@ async def _select_certificate(
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
     _check_advisories(finalization.round_number, finalization.advisories, selection)
-    _check_withdrawals(certificate.run, finalization.withdrawals, selection)
+    _check_withdrawals(certificate.run.run_id, finalization.withdrawals, selection)
     if certificate.list_unanswered_checks() and not selection.skip_freshness:
         raise UnavailableError(
             "no majority of replicas signed that the certificate of round "
@@ -272,10 +280,10 @@ def _check_advisories(
         )
 
 
-def _check_withdrawals(run: Run, notices: Sequence[Withdraw], selection: Selection) -> None:
+def _check_withdrawals(run_id: Digest, notices: Sequence[Withdraw], selection: Selection) -> None:
     if notices and not selection.allow_advisory:
         raise CheckpointRefusedError(
-            f"run {run.run_id.hex()}: {describe_withdrawal(notices[-1])} "
+            f"run {run_id.hex()}: {describe_withdrawal(notices[-1])} "
             "Choose another --round, or pass --allow-advisory"
         )
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from roundledger.client.session import Session
 from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
@@ -20,7 +21,6 @@ from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import (
     VerifiedCertificate,
     verify_certificate,
-    verify_cosignatures,
     verify_inclusion_proof,
 )
 from roundledger.verify.checkpoint_directory import verify_companion_files
@@ -88,7 +88,7 @@ class Findings:
         return replace(self, checks_run=(*self.checks_run, name), checks_not_run=not_run)
 
     def add_ancestry(self, ancestry: Ancestry) -> "Findings":
-        is_checked = ancestry.certificates and not ancestry.unchecked
+        is_checked = ancestry.list_statuses() and not ancestry.unchecked
         return replace(self.add_check("ancestors") if is_checked else self, ancestry=ancestry)
 
 
@@ -98,7 +98,8 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
         current = await refresh_certificate(session, findings.certificate)
         for name in _ONLINE_CHECKS:
             findings = findings.add_check(name)
-        return replace(findings, certificate=current)
+        ancestry = findings.ancestry.add_logged(current.finalization.ancestors)
+        return replace(findings, certificate=current, ancestry=ancestry)
     if offence := findings.unattributed:
         participant_index = offence.enrollment.invite.body.participant_index
         try:
@@ -134,7 +135,9 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
         findings = findings.add_check("companion_files")
     else:
         findings = replace(findings, checks_not_run=("companion_files", *findings.checks_not_run))
-    return replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
+    return replace(
+        findings, kind="checkpoint", ancestry=loaded.ancestry.add_logged(findings.ancestry.logged)
+    )
 
 
 def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Findings:
@@ -225,7 +228,7 @@ def _describe_certificate(certificate: VerifiedCertificate) -> Findings:
         f"{finalization.round_number}.",
         checks_run=("manifest", "cosignatures"),
         checks_not_run=(*online_checks, "derivation", "contributions"),
-        ancestry=Ancestry(unchecked=parent),
+        ancestry=Ancestry(unchecked=parent).add_logged(finalization.ancestors),
         certificate=certificate,
     )
 

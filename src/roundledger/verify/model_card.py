@@ -2,8 +2,9 @@
 
 import json
 from collections.abc import Sequence
+from dataclasses import replace
 
-from roundledger.protocol.certificates import Finalization
+from roundledger.protocol.certificates import AncestorStatus, Finalization
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
 from roundledger.protocol.orders import Withdraw
@@ -70,13 +71,40 @@ def describe_audits(finalization: Finalization) -> list[str]:
     ]
 
 
+def describe_false_passers(status: AncestorStatus) -> str:
+    return (
+        f"{status.false_passer_count:,} of its keys signed a false pass in a later run, and its "
+        "counts still include their passes."
+    )
+
+
+def _describe_logged(status: AncestorStatus, stated: Finalization | None) -> list[str]:
+    """Leave out what the ancestor's own certificate has `stated`."""
+    advisories, withdrawals = (stated.advisories, stated.withdrawals) if stated else ((), [])
+    sentences = [
+        *(describe_advisory(item) for item in status.advisories if item not in advisories),
+        *(describe_withdrawal(item) for item in status.withdrawals if item not in withdrawals),
+    ]
+    if status.unaudited_count != (stated.unaudited_count if stated else None):
+        sentences.append(f"Up to {status.unaudited_count:,} contributions are unaudited.")
+    if status.false_passer_count:
+        sentences.append(describe_false_passers(status))
+    return [*sentences, *(["It is closed to challenges."] if status.is_closed else [])]
+
+
 def describe_ancestry(ancestry: Ancestry) -> list[str]:
     sentences = [
         f"Ancestor run {item.run.run_id.hex()}, to round {item.finalization.round_number}: {text}"
         for item in ancestry.certificates
         for text in describe_audits(item.finalization)
     ]
-    known_ids = [item.run.run_id for item in ancestry.certificates]
+    finalizations, statuses = ancestry.get_finalizations(), ancestry.list_statuses()
+    sentences += (
+        f"Ancestor run {item.run_id.hex()}, to round {item.round_number}: {text}"
+        for item in statuses
+        for text in _describe_logged(item, finalizations.get(item.run_id))
+    )
+    known_ids = [item.run_id for item in statuses]
     if (link := ancestry.unchecked) and link.run_id in known_ids:
         sentences.append(
             f"Ancestor run {link.run_id.hex()} did not confirm that, and can have a newer advisory."
@@ -111,11 +139,13 @@ def _describe_attestation(certificate: VerifiedCertificate) -> list[str]:
 
 
 def _describe_ancestors(loaded: LoadedCheckpoint) -> list[str]:
-    if loaded.ancestry.certificates:
-        return [
-            *describe_ancestry(loaded.ancestry),
-            "An ancestor can have a newer advisory by now.",
-        ]
+    """`verify` compares cards, so this uses only what the checkpoint's file holds."""
+    logged = loaded.certificate.finalization.ancestors if loaded.certificate else ()
+    stored = Ancestry(loaded.ancestry.certificates, logged=logged)
+    if statuses := stored.list_statuses():
+        is_closed = not statuses[-1].parent and all(item.is_closed for item in statuses)
+        notes = [] if is_closed else ["An ancestor can have a newer advisory by now."]
+        return [*describe_ancestry(replace(stored, unchecked=statuses[-1].parent)), *notes]
     if loaded.certificate and loaded.certificate.attestation:
         return describe_ancestry(Ancestry(unchecked=loaded.run.manifest.parent))
     return []

@@ -28,6 +28,7 @@ from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
+from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.bootstrap import copy_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
@@ -37,6 +38,7 @@ from roundledger.server.replica.leader.check_schedule import request_state_check
 from roundledger.server.replica.leader.driver import Leader
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.leader.rechecks import RecheckRequester
+from roundledger.server.replica.leader.related_runs import RelatedRunPoller
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
@@ -136,6 +138,9 @@ class Replica:
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
         self._notices = LedgerNoticeService(keys, cluster, applier, history)
+        self._verdicts = VerdictNoticeService(
+            keys, cluster, applier, self._certificates.derive_finalization
+        )
         self._browsing = BrowsingService(
             self.log, applier, history, self._liveness.presence, voided
         )
@@ -174,6 +179,7 @@ class Replica:
                 self._feed.run,
                 self._writes.run,
                 self._rechecks.run,
+                RelatedRunPoller(self._cluster, self.state).run,
                 self._checker.run,
                 self._handover.run,
                 self.log.run,
@@ -315,6 +321,7 @@ class Replica:
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
         self._notices.bind_endpoints(self.service)
+        self._verdicts.bind_endpoints(self.service)
         self._invite_counts.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)

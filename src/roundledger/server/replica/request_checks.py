@@ -14,6 +14,8 @@ from roundledger.ledger.disputes import (
 )
 from roundledger.ledger.order_effects import check_new_order
 from roundledger.ledger.participants import check_enrollment
+from roundledger.ledger.related_runs.commands import check_related_command
+from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.suspicions import check_suspicion, uses_suspicions
 from roundledger.protocol import entries, orders
@@ -24,7 +26,10 @@ from roundledger.server.referee_orders import list_referee_names, verify_referee
 
 def check_request(state: LedgerState, command: entries.Command, node_names: Iterable[str]) -> None:
     """Raise `RejectedCommandError` if `command` must not be logged after `state`."""
+    check_not_retired(state, command)
     match command:
+        case entries.RecordReport() | entries.RecordClosing():
+            check_related_command(state, command)
         case entries.Enroll(enrollment):
             check_enrollment(state, enrollment)
         case entries.ApplyOrder(order):

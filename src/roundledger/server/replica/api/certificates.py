@@ -145,12 +145,12 @@ class CertificateService:
 
     async def cosign_round(self, request: reads.RoundRead) -> CosignReply:
         await self._applier.prepare_read(request)
-        return self._cosigner.sign_statement(await self._derive_finalization(request.round_number))
+        return self._cosigner.sign_statement(await self.derive_finalization(request.round_number))
 
     async def cosign_attestation(self, request: AttestationRead) -> CosignReply:
         """The caller has confirmed `min_log_index` as the commit index since it got the nonce."""
         await self._applier.prepare_read(request)
-        finalization = await self._derive_finalization(request.round_number)
+        finalization = await self.derive_finalization(request.round_number)
         attestation = await self._derive_attestation(
             request.nonce, request.min_log_index, finalization
         )
@@ -183,7 +183,7 @@ class CertificateService:
         if round_number > self._state.final_round:
             raise NotFoundError(f"round {round_number} is not final")
 
-    async def _derive_finalization(self, round_number: int) -> Finalization:
+    async def derive_finalization(self, round_number: int) -> Finalization:
         self._check_final(round_number)
         loaded = await self._final_rounds.get_round(round_number)
         await self._voided_passes.wait_until_current()
@@ -205,7 +205,7 @@ class CertificateService:
         return certificate
 
     async def _build_certificate(self, round_number: int) -> Certificate:
-        finalization = await self._derive_finalization(round_number)
+        finalization = await self.derive_finalization(round_number)
         request = reads.RoundRead(
             RoundNumber(round_number), min_log_index=finalization.as_of.log_index
         )

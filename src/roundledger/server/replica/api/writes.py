@@ -29,7 +29,7 @@ from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import split_authorization, verify_authorization
-from roundledger.protocol.orders import AddReferee, RemoveData
+from roundledger.protocol.orders import AddReferee, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
@@ -123,6 +123,12 @@ class WriteService:
                     raise RejectedCommandError(
                         "a pending verdict can void passes, whose rechecks would need the data; "
                         "try again later"
+                    )
+            elif isinstance(action, Retire) and self._state.rules.rechecks_final_work:
+                await self._voided_passes.wait_until_current()
+                if self._voided_passes.list_due_rechecks():
+                    raise RejectedCommandError(
+                        "a recheck is due; try again once a referee has settled it"
                     )
             return command
 

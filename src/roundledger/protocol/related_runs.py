@@ -1,0 +1,75 @@
+"""What a run tells its ancestors and its successors about its verdicts."""
+
+from msgspec.structs import replace
+
+from roundledger.protocol.certificates import AncestorStatus, Cosigned, Finalization
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import NamedRecord
+from roundledger.protocol.history import Conviction
+from roundledger.protocol.manifest import Manifest, SignedManifest, compute_run_id
+from roundledger.protocol.orders import Order
+from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed
+
+
+class KeyVerdict(NamedRecord, frozen=True, kw_only=True):
+    """A conviction in run `run_id`. An inherited invite keeps its index and its `invite_key`."""
+
+    conviction: Conviction
+    has_false_pass: bool = False
+    invite_key: PublicKey
+    # The participant may have taken part in the parent of run `run_id`.
+    is_inherited: bool = False
+    # Before the reporting run was complete, so its successor has inherited the pardon.
+    is_pardoned: bool = False
+    run_id: Digest
+
+    @property
+    def verdict_id(self) -> tuple[Digest, int, int]:
+        return self.run_id, self.conviction.log_index, self.conviction.participant_index
+
+
+class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
+    """All fields describe one state of the ledger."""
+
+    DOMAIN = "verdict-notice"
+
+    # Of the requested round, if any.
+    finalization: Finalization | None = None
+    is_retired: bool = False
+    key_replacements: tuple[Signed[Order], ...] = ()
+    # The run's own, pardoned or not, and those that it has logged from related runs.
+    verdicts: tuple[KeyVerdict, ...] = ()
+
+
+class VerdictReport(NamedRecord, frozen=True, kw_only=True):
+    """The manifest names the keys that cosign the notice, and its digest is the run id."""
+
+    manifest: SignedManifest
+    notice: Cosigned[VerdictNotice]
+
+
+def build_status(manifest: Manifest, finalization: Finalization) -> AncestorStatus:
+    """Return what `finalization` tells a run that continues its checkpoint."""
+    owner_key = manifest.parent_owner_key or manifest.owner_key
+    return AncestorStatus(
+        advisories=finalization.advisories,
+        parent=manifest.parent,
+        parent_owner_key=owner_key if manifest.parent else None,
+        parent_urls=manifest.parent_urls,
+        round_number=finalization.round_number,
+        run_id=compute_run_id(manifest),
+        unaudited_count=finalization.unaudited_count,
+        withdrawals=tuple(finalization.withdrawals),
+    )
+
+
+def merge_statuses(held: AncestorStatus, new: AncestorStatus, is_newer: bool) -> AncestorStatus:
+    """Advisories and withdrawals accumulate. The counts are the newer ones, until a closing."""
+    counts = new if is_newer and not held.is_closed else held
+    return replace(
+        counts,
+        advisories=tuple(dict.fromkeys(held.advisories + new.advisories)),
+        withdrawals=tuple(dict.fromkeys(held.withdrawals + new.withdrawals)),
+        is_closed=held.is_closed or new.is_closed,
+        unaudited_count=max(counts.unaudited_count, new.unaudited_count * new.is_closed),
+    )

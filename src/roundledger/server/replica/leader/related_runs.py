@@ -1,0 +1,130 @@
+"""Asks the run's ancestors and its successor for their verdicts, and logs what is new."""
+
+import asyncio
+import itertools
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, suppress
+from typing import NamedTuple
+
+from roundledger.concurrency import run_concurrently
+from roundledger.ledger.authentication import verify_command_signatures
+from roundledger.ledger.order_effects import find_handover
+from roundledger.ledger.related_runs.ancestors import count_own_ancestors
+from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import RecordClosing, RecordReport
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.manifest import compute_run_id
+from roundledger.protocol.replies import RequestError
+from roundledger.protocol.rpc import Transport
+from roundledger.protocol.signatures import PublicKey
+from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.peer_api import LEADER_PROPOSE
+
+POLL_INTERVAL_MS = 1_000
+CALL_TIMEOUT_MS = 2_000
+# A run whose replicas have all failed twice is asked only once in this many polls.
+MAX_SKIPPED_POLL_COUNT = 8
+# A successor starts some time after its hand-over, so only a long silence is a problem.
+MIN_REPORTED_FAILURE_COUNT = 16
+PROBLEM_CODE = "related_run"
+
+
+class _Source(NamedTuple):
+    urls: tuple[str, ...]
+    owner_key: PublicKey
+    # Both are None for the successor, of which the ledger knows only the URLs.
+    run_id: Digest | None = None
+    round_number: RoundNumber | None = None
+
+    @property
+    def name(self) -> str:
+        return f"ancestor run {self.run_id.hex()}" if self.run_id else "the successor run"
+
+
+def _iterate_sources(state: LedgerState) -> Iterator[_Source]:
+    """A replica contacts only URLs that its own owner has signed."""
+    for item in state.related.ancestors[: count_own_ancestors(state) + 1]:
+        if item.urls and not item.is_closed:
+            yield _Source(item.urls, item.owner_key, item.link.run_id, item.link.round_number)
+    if state.is_run_complete and not state.is_retired and (handover := find_handover(state)):
+        yield _Source(handover.replica_urls, state.manifest.owner_key)
+
+
+class RelatedRunPoller:
+    def __init__(self, cluster: Cluster, state: LedgerState) -> None:
+        self._cluster = cluster
+        self._context = cluster.context
+        self._state = state
+        # Since the last answer of each source.
+        self._failure_counts: dict[_Source, int] = {}
+        self._url_indexes: dict[_Source, int] = {}
+        self._transports: dict[tuple[str, PublicKey], Transport] = {}
+        self._exit_stack = AsyncExitStack()
+
+    async def run(self) -> None:
+        async with self._exit_stack:
+            for poll_count in itertools.count():
+                await self._poll_sources(poll_count)
+                await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+
+    async def _poll_sources(self, poll_count: int) -> None:
+        is_leading = self._cluster.log.is_ready_leader() and self._state.rules.logs_ancestors
+        if is_leading and (closing := self._context.parent_closing):
+            try:
+                await self._log_command(RecordClosing(closing))
+            except RoundledgerError as error:
+                message = f"cannot log the parent's closing statement: {error}"
+                self._context.problems.report_problem(PROBLEM_CODE, message)
+        sources = list(_iterate_sources(self._state)) if is_leading else []
+        for source in [item for item in self._failure_counts if item not in sources]:
+            self._record_answer(source)
+        await run_concurrently(
+            self._poll_source(item) for item in sources if self._is_due(item, poll_count)
+        )
+
+    def _is_due(self, source: _Source, poll_count: int) -> bool:
+        has_tried_all = self._failure_counts.get(source, 0) >= 2 * len(source.urls)
+        return not has_tried_all or poll_count % MAX_SKIPPED_POLL_COUNT == 0
+
+    async def _poll_source(self, source: _Source) -> None:
+        url_index = self._url_indexes.get(source, 0)
+        url = source.urls[url_index % len(source.urls)]
+        try:
+            transport = await self._open_transport(url, source.owner_key)
+            request = VerdictsRead(source.round_number)
+            reply = await transport.call(url, GET_VERDICTS, request, timeout_ms=CALL_TIMEOUT_MS)
+            run_id = compute_run_id(reply.report.manifest.body)
+            if source.run_id not in (None, run_id):
+                raise RejectedCommandError(f"{url} serves run {run_id.hex()}")
+            await self._log_command(RecordReport(reply.report))
+        except RoundledgerError as error:
+            self._url_indexes[source] = url_index + 1
+            count = self._failure_counts[source] = self._failure_counts.get(source, 0) + 1
+            if count >= MIN_REPORTED_FAILURE_COUNT:
+                message = f"cannot log the verdicts of {source.name}: {error}"
+                self._context.problems.report_problem(PROBLEM_CODE, message, subject=source.name)
+        else:
+            self._record_answer(source)
+
+    async def _open_transport(self, url: str, owner_key: PublicKey) -> Transport:
+        """Keep it, because a TLS context takes tens of milliseconds of the event loop."""
+        if (key := (url, owner_key)) not in self._transports:
+            connection = self._context.connect_url(url, owner_key)
+            self._transports[key] = await self._exit_stack.enter_async_context(connection)
+        return self._transports[key]
+
+    def _record_answer(self, source: _Source) -> None:
+        self._failure_counts.pop(source, None)
+        self._context.problems.clear_problem(PROBLEM_CODE, subject=source.name)
+
+    async def _log_command(self, command: RecordReport | RecordClosing) -> None:
+        """A proposal that fails is repeated after the next poll."""
+        with suppress(NoEffectError, RequestError):
+            check_related_command(self._state, command)
+            verify_command_signatures(self._context.run, self._state, command)
+            await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
