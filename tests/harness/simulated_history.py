@@ -51,10 +51,10 @@ VERSION_1_POLICY = Policy(
 
 
 class RecordedCluster(SimulatedCluster):
-    def __init__(self, directory, policy):
-        keyed_run = build_test_run(policy, replica_count=1)
+    def __init__(self, directory, policy, scenario=SCENARIO, recipe=None):
+        keyed_run = build_test_run(policy, recipe=recipe, replica_count=1)
         super().__init__(SimulatedLoop(), keyed_run)
-        self.plan = LoadPlan(SCENARIO, self.run.manifest, {}, False, first_participant_index=0)
+        self.plan = LoadPlan(scenario, self.run.manifest, {}, False, first_participant_index=0)
         self.groups = {i: group for group, indexes in self.plan.list_groups() for i in indexes}
         self.call_log = CallLog(directory)
         # The participant index of each recorded client, by its name.
@@ -84,6 +84,7 @@ class RecordedCluster(SimulatedCluster):
             faults=(),
             is_run_complete=True,
             export_directory=EXPORT_DIRECTORY,
+            retention_rounds=self.aggregator_settings.retention_rounds,
         )
 
     def _create_transport(self, name):
@@ -112,7 +113,7 @@ async def read_every_endpoint(reader, manifest):
         await asyncio.sleep(READ_INTERVAL_SECONDS)
 
 
-async def run_clients(cluster, directory):
+async def run_clients(cluster, directory, run_owner):
     """Return the ledger."""
     cluster.start_nodes()
     # The game ends first, so that a second auditor confirms the challenge.
@@ -123,6 +124,8 @@ async def run_clients(cluster, directory):
     cluster.start_participants()
     async with TaskScope() as scope:
         scope.create_task(read_every_endpoint(reader, cluster.run.manifest))
+        if run_owner:
+            await run_owner(cluster, reader)
         state = await cluster.wait_for_state(lambda state: state.is_run_complete)
     reader.session.observe_position(state.position)
     await export_run(reader.session, cluster.run, directory / EXPORT_DIRECTORY)
@@ -140,13 +143,17 @@ async def propose_like_released_leader(leader, request, propose=Leader.propose):
 
 
 def record_history(directory, policy):
-    cluster = RecordedCluster(directory, policy)
+    record_cluster(RecordedCluster(directory, policy), directory)
+
+
+def record_cluster(cluster, directory, run_owner=None):
+    """`run_owner(cluster, reader)` runs beside the participants."""
     with (
         patch("roundledger.harness.loadtest.recording.time") as clock,
         patch.object(Leader, "propose", propose_like_released_leader),
     ):
         clock.monotonic = cluster.loop.get_true_time
-        entries = cluster.loop.run(run_clients(cluster, directory))
+        entries = cluster.loop.run(run_clients(cluster, directory, run_owner))
     history.write_records(directory / history.LEDGER_FILE, entries)
     history.write_records(directory / history.SUMMARY_FILE, [cluster.build_summary()])
     history.write_records(directory / PLAN_FILE, [cluster.plan])

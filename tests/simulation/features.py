@@ -13,6 +13,7 @@ from tests.simulation.corruption import corrupt_cached_value, corrupt_command, c
 from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
 from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
+from tests.simulation.owner_orders import order_probation, take_data_down, withdraw_rounds
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 from tests.simulation.workload import amend_timing
 
@@ -31,6 +32,11 @@ def _prepare_corruption(configuration, random):
     groups = tuple(group if len(group) >= 3 else (0, 1, 2) for group in configuration.stripe_groups)
     uses_decoder = configuration.uses_decoder or random.random() < 0.2
     return dataclasses.replace(configuration, stripe_groups=groups, uses_decoder=uses_decoder)
+
+
+def _read_data(configuration, random):
+    """Only the decoder reads the dataset."""
+    return dataclasses.replace(configuration, uses_decoder=True)
 
 
 def _add_archive(configuration, random):
@@ -75,6 +81,7 @@ FEATURES = {
     "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
+    "owner_orders": Feature(1, (take_data_down, withdraw_rounds, order_probation), _read_data),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
 }

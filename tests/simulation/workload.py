@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import structs
 
 from roundledger.protocol import entries
-from roundledger.protocol.api import browsing, reads, stripes
+from roundledger.protocol.api import browsing, ownership, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
@@ -85,6 +85,8 @@ class RandomClient:
             (browsing.LIST_ROUND_SLOTS, browsing.RoundSlotsRead(round_number, **conditions)),
             (browsing.LIST_HOST_SLOTS, browsing.HostSlotsRead(0, **conditions)),
             (reads.GET_CERTIFICATE, reads.CertificateRead(**conditions)),
+            (ownership.GET_TAKEDOWNS, Read(**conditions)),
+            (ownership.LIST_ORDERS, ownership.OrdersRead(**conditions)),
             (reads.GET_INCLUSION_PROOF, reads.InclusionRead(round_number, 0, **conditions)),
         ]
         return [(self._simulation.replica_names, *request) for request in requests]

@@ -7,8 +7,10 @@ from roundledger.protocol.checkpoints import Checkpoint, StripeResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.takedowns import Exclusion
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.dataset import Dataset
+from roundledger.training.exclusions import apply_exclusions
 from roundledger.training.execution import Execution, execute_contribution
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
@@ -33,6 +35,8 @@ class SequentialRun:
         self.round_count = 0
         # The encoded delta of each stripe in the latest round.
         self.stripe_deltas: list[bytes] = []
+        # Those of the ledger. Each applies from its `first_round` on.
+        self.exclusions: tuple[Exclusion, ...] = ()
         self._dataset = dataset
         self._map_function = map_function
         self._set_states(
@@ -48,7 +52,8 @@ class SequentialRun:
         slot = Slot(
             RoundNumber(self.round_count + 1), self.weights.digest, ParticipantIndex(host_index)
         )
-        return execute_contribution(self.program, slot, self.weights, self._dataset)
+        dataset = apply_exclusions(self.program, slot, self._dataset, self.exclusions)
+        return execute_contribution(self.program, slot, self.weights, dataset)
 
     def advance_round(self, host_indexes: Iterable[int]) -> list[StripeResult]:
         """Run the next round with the contributions of `host_indexes`."""
@@ -61,8 +66,12 @@ class SequentialRun:
         for execution in executions:
             for stripe_sum, payload in zip(sums, execution.stripe_payloads, strict=True):
                 stripe_sum.add_payloads([payload])
+        return self.apply_sums(sums)
+
+    def apply_sums(self, sums: Iterable[StripeSum]) -> list[StripeResult]:
+        """Run the next round with each stripe's sum of its updates."""
         outcomes = [
-            advance_stripe(recipe, state, stripe_sum)
+            advance_stripe(self.program.recipe, state, stripe_sum)
             for state, stripe_sum in zip(self.states, sums, strict=True)
         ]
         self._set_states(state for state, _, _ in outcomes)

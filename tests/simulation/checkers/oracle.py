@@ -18,6 +18,8 @@ class Oracle:
         # By the number of the following round and the weights digest.
         self._bases = {(1, self.lineage[0].weights.digest): self.lineage[0]}
         self._results = {}
+        # Those of the model. A round's exclusions are fixed once it has opened.
+        self.exclusions = ()
         # What clients uploaded, true or not, by header and stripe index.
         self.uploads = {}
 
@@ -37,6 +39,7 @@ class Oracle:
     def compute_result(self, slot):
         if slot not in self._results:
             base = self._bases[slot.round_number, slot.base_digest]
+            base.exclusions = self.exclusions
             execution = base.execute_slot(slot.host_index)
             self._results[slot] = execution.compute_result(self._run.run_id, slot)
         return self._results[slot]

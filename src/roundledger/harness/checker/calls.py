@@ -5,7 +5,9 @@ from typing import Any
 from roundledger.harness.checker.downloads import DownloadChecker
 from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
+from roundledger.harness.checker.order_effects import OrderEffectChecker
 from roundledger.harness.checker.reads import ReadChecker
+from roundledger.harness.checker.rebuilds import RebuildChecker
 from roundledger.harness.checker.restarts import RestartChecker
 from roundledger.harness.checker.rounds import NEVER
 from roundledger.harness.checker.sessions import SessionChecker
@@ -28,8 +30,8 @@ from roundledger.protocol.api.participation import (
 )
 from roundledger.protocol.api.reads import Status
 from roundledger.protocol.api.stripes import (
-    GET_WEIGHTS,
     ByteRange,
+    DatasetRead,
     ObjectRead,
     StripeUpload,
     UpdatesRead,
@@ -48,6 +50,8 @@ class CallChecker:
         self._duties = DutyChecker(timeline)
         self._downloads = DownloadChecker(timeline, summary.retention_rounds)
         self._uploads = UploadChecker(timeline, summary.faults)
+        self._orders = OrderEffectChecker(timeline)
+        self._rebuilds = RebuildChecker(timeline)
         self._sessions = SessionChecker()
         self._faults = summary.faults
         self._times = LedgerTimeChecker(timeline)
@@ -57,7 +61,10 @@ class CallChecker:
         request, reply = call.decode_request(), call.decode_reply()
         position = getattr(reply or call.error, "position", None)
         self._times.observe_call(call, request, position)
+        if isinstance(request, DatasetRead) and reply:
+            self._orders.observe_chunk(call, request)
         try:
+            self._rebuilds.check_call(call, request)
             if isinstance(reply, ByteRange) and call.bulk:
                 self._downloads.check_range(call.endpoint_name, request, reply, call.bulk)
             if position:
@@ -77,6 +84,7 @@ class CallChecker:
         """Run the checks that compare the times of all calls."""
         self._times.check_times(self._faults, report_timeout_ms, self._log)
         self._restarts.check_answers(self._times.first_seen_seconds, self._log)
+        self._orders.check_served_chunks(self._log)
 
     def _check_position(self, position: Position) -> None:
         states = self._timeline.states
@@ -89,6 +97,7 @@ class CallChecker:
         if not isinstance(reply, Status) or reply.is_serving:
             self._restarts.observe_answer(call, position.log_index)
             _check_freshness(request, position)
+        self._orders.check_reply(call, request, reply, position.log_index)
         if isinstance(request, StripeUpload):
             self._uploads.check_status(request.header.body, reply.status, position.log_index)
         elif isinstance(request, PollRequest):
@@ -109,15 +118,15 @@ class CallChecker:
 
     def _check_error(self, call: Call, request: Any, error: ErrorReply, position: Position) -> None:
         match error.code:
-            case replies.UnavailableError.code:
-                pass
-            case replies.InProgressError.code if call.endpoint_name == GET_WEIGHTS.name:
+            case replies.UnavailableError.code | replies.InProgressError.code:
                 pass
             case replies.InvalidRequestError.code | replies.TooLargeError.code:
-                revocations = self._timeline.states[position.log_index].terms.revocations
-                is_barred = call.participant_index in revocations and isinstance(
+                terms = self._timeline.states[position.log_index].terms
+                is_barred = call.participant_index in terms.revocations and isinstance(
                     request, EnrollRequest | ChallengeRequest
                 )
+                if isinstance(request, ChallengeRequest):
+                    is_barred |= terms.has_removed_data(request.challenge.body.header.body.slot)
                 if not (is_barred or call.participant_index in self._cheaters):
                     message = f"{error.code} for an honest request: {error.message}"
                     raise ViolationError(Check.ERROR_MEANING, message)

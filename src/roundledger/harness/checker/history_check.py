@@ -16,7 +16,7 @@ from roundledger.harness.loadtest import history
 from roundledger.harness.loadtest.plan import read_plan
 from roundledger.network.runtime import count_usable_cores
 from roundledger.planning.intervals import scale_timeout_ms
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.replay import ReplayReport, replay_export
@@ -40,7 +40,10 @@ def check_history(directory: Path) -> list[Violation]:
         log,
     )
     if export and report and _compare_replay(timeline, report, log):
-        check_rederived_rounds(timeline, export, set(summary.fake_headers), log)
+        try:
+            check_rederived_rounds(timeline, export, set(summary.fake_headers), log)
+        except VerificationError as error:
+            log.add_violation(Check.CLEAN_LINEAGE, f"the export lacks an input: {error}")
     state = timeline.states[-1]
     final_round, last_round = state.final.round_number, state.terms.last_round
     if final_round != last_round:

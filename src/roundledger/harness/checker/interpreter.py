@@ -15,13 +15,16 @@ from roundledger.harness.checker.verdicts import VerdictRules, is_proved_false
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.orders import Order, Pardon
+from roundledger.protocol.orders import Order, Pardon, Probation
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
+# After a pardon, this many contributions are audited twice.
+PROBATION_CONTRIBUTION_COUNT = 32
 
 
 class LedgerInterpreter:
@@ -74,6 +77,8 @@ class LedgerInterpreter:
                 if invite.participant_index not in self._terms.revocations:
                     timeline.members.setdefault(invite.participant_index, member)
                     timeline.invite_keys.setdefault(invite.participant_index, invite.invite_key)
+                    count = self._terms.find_inherited_probation(invite.participant_index)
+                    timeline.probations[invite.participant_index].append((log_index, count))
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
             case entries.ActivateRevision(revision):
@@ -86,9 +91,12 @@ class LedgerInterpreter:
             case entries.OpenRound(round_number):
                 self._open_round(round_number)
             case entries.Accept(headers):
-                for header in (signed.body for signed in headers):
-                    if timeline.is_admissible(header, log_index):
-                        self._audits.record_acceptance(timeline.accept_header(header, log_index))
+                for signed in headers:
+                    if timeline.is_admissible(signed.body, log_index):
+                        self._accept_header(signed)
+            case entries.OpenDispute(challenge):
+                if self._terms.has_removed_data(challenge.body.header.body.slot):
+                    self._report_stale_entry(Check.OWNER_ORDER, "its slot read removed data")
             case entries.AppointSubstitutes(open_index, appointments):
                 for attempt in self._find_open_attempts(open_index):
                     for item in appointments:
@@ -111,6 +119,13 @@ class LedgerInterpreter:
             case entries.Finalize(seal_index):
                 self._finalize_round(seal_index)
 
+    def _accept_header(self, signed: SignedHeader) -> None:
+        header = signed.body
+        if signed.exclusions_digest != self._terms.hash_exclusions(header.slot.round_number):
+            reason = f"executor {header.executor_index} signed other exclusions than its round has"
+            self._report_stale_entry(Check.OWNER_ORDER, reason)
+        self._audits.record_acceptance(self._timeline.accept_header(header, self._log_index))
+
     def _report_violations(self, event: str, violations: Iterable[Violation]) -> None:
         for item in violations:
             message = f"{event} at log_index={self._log_index} although {item.message}"
@@ -126,16 +141,24 @@ class LedgerInterpreter:
         return matches
 
     def _apply_order(self, order: Order) -> None:
-        is_revised = self._timeline.revision_index < self._log_index
-        if terms := apply_order(self._terms, order, len(self._timeline.attempts) - 1, is_revised):
-            self._terms = terms
-            for index in (
-                order.action.participant_indexes if isinstance(order.action, Pardon) else ()
-            ):
-                if self._timeline.is_convicted(index, self._log_index):
-                    self._timeline.conviction_indexes[index].append(self._log_index)
-        else:
+        timeline, log_index = self._timeline, self._log_index
+        last_opened_round, is_revised = (
+            len(timeline.attempts) - 1,
+            timeline.revision_index < log_index,
+        )
+        terms = apply_order(self._terms, order, last_opened_round, self._final_round, is_revised)
+        if terms is None:
             self._report_stale_entry(Check.OWNER_ORDER, f"order {order.sequence_number} is void")
+            return
+        self._terms = terms
+        match order.action:
+            case Pardon(indexes):
+                for index in indexes:
+                    if timeline.is_convicted(index, log_index):
+                        timeline.conviction_indexes[index].append(log_index)
+                        timeline.probations[index].append((log_index, PROBATION_CONTRIBUTION_COUNT))
+            case Probation(index, contribution_count) if index in timeline.members:
+                timeline.probations[index].append((log_index, contribution_count))
 
     def _open_round(self, round_number: int) -> None:
         timeline, log_index, base = self._timeline, self._log_index, self._timeline.lineage[-1]

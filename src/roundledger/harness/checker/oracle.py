@@ -1,22 +1,25 @@
 """Compares re-derived rounds with an honest execution of the same slots in one process."""
 
 import copy
-from collections.abc import Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack
-from functools import partial
 
+from roundledger.harness.checker.orders import RunTerms
 from roundledger.harness.checker.rounds import RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Header
-from roundledger.training.aggregation import StripeState
-from roundledger.training.execution import Execution
+from roundledger.protocol.encoding import Buffer
+from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
 from roundledger.verify.export_directory import ExportDirectory
+
+# The state after each commit of one round.
+_Runs = Mapping[RoundAttempt | None, SequentialRun]
 
 
 def check_rederived_rounds(
@@ -24,7 +27,8 @@ def check_rederived_rounds(
 ) -> None:
     """Re-execute every final round that a rollback reached, and the abandoned commits below it.
 
-    Other rounds, and fakes that no audit drew, use the stored updates that replay has verified.
+    Other rounds, and updates that no execution reproduces, use what replay has verified: the
+    stored updates, or the stored sums of a pruned round.
     """
     finals = timeline.list_final_attempts()
     last_round = max((item.round_number for item in finals if item.earlier_hosts), default=0)
@@ -33,41 +37,85 @@ def check_rederived_rounds(
     for number in range(last_round, 0, -1):
         for attempt in commits[number]:
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
-    recipe, amendments = timeline.run.manifest.recipe, timeline.states[-1].terms.schedules
-    runs: dict[RoundAttempt | None, SequentialRun] = {
-        timeline.lineage[0]: SequentialRun(
-            recipe, export.read_dataset(), initial_states=_read_initial_states(export)
-        )
-    }
+    recipe, terms = timeline.run.manifest.recipe, timeline.states[-1].terms
+    run = SequentialRun(recipe, export.read_dataset(), initial_states=_read_initial_states(export))
+    run.exclusions = terms.exclusions
+    runs: _Runs = {timeline.lineage[0]: run}
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         for final in finals[:last_round]:
-            is_pruned = export.get_pruned_path(final.round_number).exists()
-            if is_pruned and any(item.header in fake_headers for item in final.slots.values()):
-                return  # Nothing restores that update. Replay has derived the rest from the sum.
-            attempts = commits[final.round_number]
-            executions = {} if is_pruned else dict(_read_updates(export, final))
-            stored = {
-                item for item in executions if item in fake_headers or not final.earlier_hosts
-            }
-            jobs = {
-                item.header: partial(runs[attempt.base].execute_slot, host_index)
-                for attempt in attempts
-                for host_index, item in attempt.slots.items()
-                if item.header not in stored
-            }
-            executions.update(zip(jobs, pool.map(lambda job: job(), jobs.values()), strict=True))
-            runs = {attempt: copy.copy(runs[attempt.parent]) for attempt in attempts}
-            schedules = [item for number, item in amendments if number <= final.round_number]
+            sums = _RoundSums(export, final, terms, fake_headers, runs, pool)
+            schedules = [item for number, item in terms.schedules if number <= final.round_number]
             program = load_program(recipe.append_schedules(schedules))
-            for attempt in attempts:
+            runs = {item: copy.copy(runs[item.parent]) for item in commits[final.round_number]}
+            for attempt in commits[final.round_number]:
                 runs[attempt].program = program
-                runs[attempt].apply_executions(
-                    executions[item.header] for item in attempt.slots.values()
-                )
+                runs[attempt].apply_sums(sums.compute_sums(attempt))
                 if runs[attempt].checkpoint != attempt.checkpoint:
                     message = f"round {attempt.round_number} differs from the single-process run"
                     log.add_violation(Check.CLEAN_LINEAGE, message)
                     return
+
+
+class _RoundSums:
+    """Sums the final or an abandoned commit of one round."""
+
+    def __init__(
+        self,
+        export: ExportDirectory,
+        final: RoundAttempt,
+        terms: RunTerms,
+        fake_headers: Collection[Header],
+        base_runs: _Runs,
+        pool: Executor,
+    ) -> None:
+        self._export = export
+        self._final = final
+        self._base_runs = base_runs
+        self._pool = pool
+        self._terms = terms
+        irreproducible = {
+            header
+            for header in final.list_headers(final.seal_index)
+            if header in fake_headers or terms.has_removed_data(header.slot)
+        }
+        is_pruned = export.get_pruned_path(final.round_number).exists()
+        self._starts_from_stored_sums = is_pruned and bool(irreproducible)
+        # Each stripe's payload, by header. Re-execution adds those that are absent.
+        self._payloads = {
+            header: payloads
+            for header, payloads in (() if is_pruned else _read_updates(export, final))
+            if header in irreproducible or not final.earlier_hosts
+        }
+
+    def compute_sums(self, attempt: RoundAttempt) -> list[StripeSum]:
+        export, final, recipe = self._export, self._final, self._export.run.manifest.recipe
+        stripe_indexes = range(recipe.stripe_count)
+        if self._starts_from_stored_sums and final.commit:
+            sums = [export.read_sum(final.commit, index) for index in stripe_indexes]
+            summed = set(final.list_headers(final.seal_index))
+        else:
+            sums, summed = [StripeSum(recipe, index) for index in stripe_indexes], set()
+        expected = set(attempt.list_headers(attempt.seal_index))
+        for payloads in self._obtain_payloads(attempt, expected - summed):
+            for stripe_sum, payload in zip(sums, payloads, strict=True):
+                stripe_sum.add_payloads([payload])
+        for payloads in self._obtain_payloads(final, summed - expected):
+            for stripe_sum, payload in zip(sums, payloads, strict=True):
+                stripe_sum.subtract_payloads([payload])
+        return sums
+
+    def _obtain_payloads(
+        self, attempt: RoundAttempt, headers: Collection[Header]
+    ) -> Iterable[tuple[Buffer, ...]]:
+        def execute_slot(header: Header) -> tuple[Buffer, ...]:
+            if self._terms.has_removed_data(header.slot):
+                return tuple(self._export.read_struck_update(header.update_digest))
+            run = self._base_runs[attempt.base]
+            return run.execute_slot(header.slot.host_index).stripe_payloads
+
+        missing = [header for header in headers if header not in self._payloads]
+        self._payloads.update(zip(missing, self._pool.map(execute_slot, missing), strict=True))
+        return map(self._payloads.__getitem__, headers)
 
 
 def _read_initial_states(export: ExportDirectory) -> list[StripeState] | None:
@@ -88,7 +136,7 @@ def _read_initial_states(export: ExportDirectory) -> list[StripeState] | None:
 
 def _read_updates(
     export: ExportDirectory, attempt: RoundAttempt
-) -> Iterator[tuple[Header, Execution]]:
+) -> Iterator[tuple[Header, tuple[Buffer, ...]]]:
     if not attempt.slots:
         return
     recipe = export.run.manifest.recipe
@@ -99,4 +147,4 @@ def _read_updates(
         files = [stack.enter_context(path.open("rb")) for path in paths]
         for header in attempt.list_headers(attempt.seal_index):
             payloads = tuple(file.read(size) for file, size in zip(files, sizes, strict=True))
-            yield header, Execution(payloads, (), header.update_digest, ())
+            yield header, payloads

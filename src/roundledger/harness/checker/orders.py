@@ -1,15 +1,27 @@
 """What the owner's orders have changed, as docs/owner.md and docs/formats.md define it."""
 
+import sys
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 
 from msgspec import structs
 
 from roundledger.protocol import orders
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.takedowns import (
+    NO_REMOVED_CHUNKS,
+    Exclusion,
+    RemovedChunks,
+    hash_exclusions,
+    merge_exclusions,
+)
 
 
 @dataclass(frozen=True)
@@ -28,6 +40,33 @@ class RunTerms:
     # (first round, schedule) of each amendment.
     schedules: tuple[tuple[int, Schedule], ...] = ()
     applied_orders: tuple[orders.Order, ...] = ()
+    exclusions: tuple[Exclusion, ...] = ()
+    removal: orders.RemoveData | None = None
+    withdrawals: tuple[orders.Withdraw, ...] = ()
+    # By the name of each referee that an order names: whether it belongs to the run.
+    referees: Mapping[str, bool] = field(default_factory=dict)
+
+    @property
+    def removed_chunks(self) -> RemovedChunks:
+        return self.removal.chunks if self.removal else NO_REMOVED_CHUNKS
+
+    def has_removed_data(self, slot: Slot) -> bool:
+        return self.removal is not None and self.removal.includes_slot(slot)
+
+    def hash_exclusions(self, round_number: int = sys.maxsize) -> Digest | None:
+        """Return the digest of the exclusions that apply to the round, or None if none does."""
+        exclusions = tuple(item for item in self.exclusions if item.first_round <= round_number)
+        return hash_exclusions(exclusions) if exclusions else None
+
+    def find_inherited_probation(self, participant_index: int) -> int:
+        """Only the orders before all others apply to a key that enrolls later."""
+        actions = (order.action for order in self.applied_orders)
+        counts = {
+            action.participant_index: action.contribution_count
+            for action in takewhile(lambda item: isinstance(item, orders.Probation), actions)
+            if isinstance(action, orders.Probation)
+        }
+        return counts.get(ParticipantIndex(participant_index), 0)
 
 
 def build_initial_terms(manifest: Manifest) -> RunTerms:
@@ -42,8 +81,17 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
     )
 
 
+def _is_removable(terms: RunTerms, chunks: RemovedChunks, final_round: int) -> bool:
+    """Only excluded chunks are erased, and only once every round that may read them is final."""
+    return (
+        bool(terms.exclusions)
+        and chunks.ranges == merge_exclusions(terms.exclusions)
+        and terms.exclusions[-1].first_round <= final_round + 1
+    )
+
+
 def apply_order(
-    terms: RunTerms, order: orders.Order, last_opened_round: int, is_revised: bool
+    terms: RunTerms, order: orders.Order, last_opened_round: int, final_round: int, is_revised: bool
 ) -> RunTerms | None:
     """Return None if the order has no effect."""
     if any(order.sequence_number <= earlier.sequence_number for earlier in terms.applied_orders):
@@ -58,11 +106,24 @@ def apply_order(
             kept = terms.revocations.keys() - indexes
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
         case orders.Pardon() | orders.Probation():
+            return terms  # Their effects end with later entries, so the timeline holds them.
+        case orders.ConfirmReferee():
             return terms
-        case orders.AddReferee() | orders.RemoveReferee() | orders.Withdraw():
-            return terms
-        case orders.ExcludeData() | orders.RemoveData() | orders.ConfirmReferee():
-            return terms
+        case orders.AddReferee(index):
+            return replace(
+                terms, referees={NodeRole.REFEREE.format_name(index): True, **terms.referees}
+            )
+        case orders.RemoveReferee(index):
+            return replace(
+                terms, referees={**terms.referees, NodeRole.REFEREE.format_name(index): False}
+            )
+        case orders.Withdraw() as withdrawal:
+            return replace(terms, withdrawals=(*terms.withdrawals, withdrawal))
+        case orders.ExcludeData(ranges, training_chunk_count) if ranges:
+            exclusion = Exclusion(last_opened_round + 1, ranges, training_chunk_count)
+            return replace(terms, exclusions=(*terms.exclusions, exclusion))
+        case orders.RemoveData(chunks) as removal if _is_removable(terms, chunks, final_round):
+            return replace(terms, removal=removal)
         case orders.Pause():
             return replace(terms, is_paused=True)
         case orders.Resume() if not terms.is_ended:

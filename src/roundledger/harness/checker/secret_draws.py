@@ -1,6 +1,5 @@
 """Version 2 draws audits from a secret, and logs the results. Offline replay repeats the draws."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from roundledger.harness.checker.draws import Draws
@@ -13,8 +12,6 @@ from roundledger.protocol.draws import DrawAudits, DrawKind
 from roundledger.protocol.manifest import MILLION, Coverage
 from roundledger.protocol.orders import ReplaceBeacon
 
-# After a pardon, this many contributions are audited twice.
-PROBATION_CONTRIBUTION_COUNT = 32
 # An attacker attracts these by being idle.
 _STEERABLE_KINDS = frozenset({DrawKind.DUPLICATE, DrawKind.SPARE})
 
@@ -26,16 +23,11 @@ class SecretDraws(Draws):
         self._next_undrawn_id = 0
         # The secrets of this round and of all before it are public.
         self._revealed_round = 0
-        # By executor index and the log index of its latest pardon.
-        self._contribution_counts: Counter[tuple[int, int]] = Counter()
 
     def record_acceptance(self, accepted: AcceptedHeader, attempt: RoundAttempt) -> None:
-        pardon = (
-            accepted.header.executor_index,
-            self._timeline.find_pardon_index(accepted.header.executor_index),
-        )
-        self._contribution_counts[pardon] += 1
-        if pardon[1] and self._contribution_counts[pardon] <= PROBATION_CONTRIBUTION_COUNT:
+        executor_index, log_index = accepted.header.executor_index, accepted.accept_index
+        if count := self._timeline.count_probation(executor_index, log_index):
+            self._timeline.probations[executor_index].append((log_index, count - 1))
             accepted.needs_repeat = True
         if accepted.needs_repeat or attempt.audit_policy.sample_ppm == MILLION:
             accepted.sample_index = accepted.accept_index

@@ -82,6 +82,8 @@ class Timeline:
         self.challenge_indexes: dict[tuple[Header, int], int] = {}
         # By host index: the log indexes at which its slots became final.
         self.credit_indexes: dict[int, list[int]] = {}
+        # By participant index: (log index, number of its next contributions that need two passes).
+        self.probations: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
 
     def add_attempt(self, attempt: RoundAttempt) -> None:
         if attempt.round_number == len(self.attempts):
@@ -186,6 +188,11 @@ class Timeline:
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""
         return max(self.conviction_indexes.get(participant_index, [])[1::2], default=0)
+
+    def count_probation(self, participant_index: int, log_index: int) -> int:
+        changes = self.probations.get(participant_index, [])
+        change_count = bisect_right(changes, log_index, key=lambda item: item[0])
+        return changes[change_count - 1][1] if change_count else 0
 
     def count_credit(self, host_index: int, log_index: int) -> int:
         return bisect_right(self.credit_indexes.get(host_index, ()), log_index)

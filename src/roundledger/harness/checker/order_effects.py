@@ -1,0 +1,94 @@
+"""Compares replies with the owner's takedowns, withdrawals, probations and referee orders."""
+
+import math
+from collections import defaultdict
+
+from roundledger.harness.checker.orders import RunTerms
+from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.violations import (
+    Check,
+    ViolationError,
+    ViolationLog,
+    require_equal,
+    require_fields,
+)
+from roundledger.harness.loadtest.history import Call
+from roundledger.protocol.api import attestations, ownership, reads
+from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE, DatasetRead
+from roundledger.protocol.certificates import Certificate
+from roundledger.protocol.takedowns import contains_chunk
+
+
+class OrderEffectChecker:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        # By aggregator name and log index: the earliest end of a call that it answered there.
+        self._answer_seconds: defaultdict[str, dict[int, float]] = defaultdict(dict)
+        # By (aggregator name, chunk index): the latest start of a call that obtained the chunk.
+        self._chunk_seconds: dict[tuple[str, int], float] = {}
+
+    def check_reply(self, call: Call, request: object, reply: object, log_index: int) -> None:
+        timeline, state = self._timeline, self._timeline.states[log_index]
+        terms = state.terms
+        match reply:
+            case Duties():
+                require_fields(Check.OWNER_ORDER, reply, exclusions_digest=terms.hash_exclusions())
+            case ownership.Takedowns():
+                require_fields(
+                    Check.OWNER_ORDER,
+                    reply,
+                    last_opened_round=state.last_opened_round,
+                    exclusions=terms.exclusions,
+                    removed=terms.removed_chunks,
+                )
+            case ownership.OrdersReply() if isinstance(request, ownership.OrdersRead):
+                later = [
+                    i for i in terms.applied_orders if i.sequence_number > request.after_number
+                ]
+                listed = [signed.body for signed in reply.orders]
+                require_equal(Check.OWNER_ORDER, "orders", listed, later[: max(1, len(listed))])
+            case reads.IncidentsReply():
+                require_fields(Check.OWNER_ORDER, reply, withdrawals=terms.withdrawals)
+            case reads.CertificateReply() | attestations.AttestationReply():
+                _check_withdrawals(terms, reply.certificate)
+            case reads.InclusionReply():
+                _check_withdrawals(terms, reply.proof.certificate)
+            case reads.ParticipantReply():
+                count = timeline.count_probation(reply.participant_index, log_index)
+                require_fields(Check.OWNER_ORDER, reply, probation_count=count)
+            case reads.RunReply():
+                listed_referees = {name: name in reply.node_urls for name in terms.referees}
+                require_equal(Check.OWNER_ORDER, "node_urls", listed_referees, terms.referees)
+        if call.endpoint_name == UPLOAD_STRIPE.name:
+            times = self._answer_seconds[call.node_name]
+            times[log_index] = min(call.end_seconds, times.get(log_index, math.inf))
+
+    def observe_chunk(self, call: Call, request: DatasetRead) -> None:
+        key = call.node_name, request.chunk_index
+        self._chunk_seconds[key] = max(call.start_seconds, self._chunk_seconds.get(key, -math.inf))
+
+    def check_served_chunks(self, log: ViolationLog) -> None:
+        """A chunk has no log index, so the same node's answers to uploads tell what it knew."""
+        states = self._timeline.states
+        for (name, index), start_seconds in self._chunk_seconds.items():
+            if contains_chunk(states[-1].terms.removed_chunks.ranges, index) and any(
+                contains_chunk(states[log_index].terms.removed_chunks.ranges, index)
+                for log_index, end_seconds in self._answer_seconds[name].items()
+                if end_seconds < start_seconds
+            ):
+                message = f"{name} served chunk_index={index} after it had applied its removal"
+                log.add_violation(Check.OWNER_ORDER, message)
+
+
+def _check_withdrawals(terms: RunTerms, certificate: Certificate) -> None:
+    finalization = certificate.finalization
+    expected = [
+        item for item in terms.withdrawals if item.includes_round(finalization.round_number)
+    ]
+    if finalization.withdrawals != expected:
+        message = (
+            f"the certificate of round {finalization.round_number} has "
+            f"{len(finalization.withdrawals)} withdrawals, expected {len(expected)}"
+        )
+        raise ViolationError(Check.OWNER_ORDER, message)

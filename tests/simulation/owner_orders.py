@@ -1,0 +1,67 @@
+"""Takedowns, withdrawals and probations. They are scheduled like faults."""
+
+from contextlib import suppress
+
+from roundledger.protocol.orders import ExcludeData, Probation, RemoveData, Withdraw
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    RemovedChunks,
+    RoundReaders,
+    list_range_indexes,
+    merge_exclusions,
+)
+from roundledger.training.dataset import count_chunks, hash_chunk
+from roundledger.training.exclusions import reads_chunks
+from roundledger.training.registry import load_program
+
+
+def build_exclusion(keyed_run, chunk_index):
+    training_chunk_count = count_chunks(keyed_run.run.manifest.recipe.dataset) - 1
+    return ExcludeData((ChunkRange(chunk_index, chunk_index + 1),), training_chunk_count)
+
+
+def build_removal(keyed_run, exclusions, slots):
+    """`slots` are those that any round has accepted."""
+    recipe, ranges = keyed_run.run.manifest.recipe, merge_exclusions(exclusions)
+    program, size, readers = load_program(recipe), recipe.dataset.chunk_bytes, {}
+    for slot in slots:
+        if reads_chunks(program, slot, exclusions, ranges):
+            readers.setdefault(slot.round_number, set()).add(slot.host_index)
+    digests = (hash_chunk(keyed_run.text[i * size :][:size]) for i in list_range_indexes(ranges))
+    return RemoveData(
+        RemovedChunks(ranges, tuple(digests)),
+        tuple(RoundReaders(number, tuple(sorted(readers[number]))) for number in sorted(readers)),
+    )
+
+
+async def take_data_down(injector):
+    """Remove the excluded chunks if the ledger allows it, or else exclude one."""
+    simulation, keyed_run = injector.simulation, injector.simulation.keyed_run
+    state, timeline = simulation.monitor.state, simulation.monitor.timeline
+    if not state.rules.allows_takedowns:
+        return
+    if state.exclusions and state.exclusions[-1].first_round <= state.final_round + 1:
+        slots = [item.header.slot for item in timeline.contributions]
+        name, action = "removal", build_removal(keyed_run, state.exclusions, slots)
+    else:
+        name, action = "exclusion", build_exclusion(keyed_run, injector.random.randrange(4))
+    # The referee may still need the data, or another exclusion may have overtaken the order.
+    with suppress(InvalidRequestError):
+        await simulation.submit_order(action)
+        injector.record_fault(name, action)
+
+
+async def withdraw_rounds(injector):
+    first_round = injector.random.randint(1, injector.simulation.monitor.state.head_round + 1)
+    last_round = injector.random.choice([None, first_round])
+    injector.record_fault("withdrawal", first_round, last_round)
+    await injector.simulation.submit_order(Withdraw(first_round, last_round, "test", None, None))
+
+
+async def order_probation(injector):
+    state = injector.simulation.monitor.state
+    if state.rules.allows_pardons and state.participants:
+        index = injector.random.choice(sorted(state.participants))
+        injector.record_fault("probation", index)
+        await injector.simulation.submit_order(Probation(index, injector.random.randint(1, 4)))
