@@ -35,6 +35,22 @@ upgraded first, the run waits with `ledger_unreadable` until the aggregators and
 the draws follow a chain to which the leader had committed, not the owner, so a lying leader could try many chains. That objection had kept this bug open. But servers are
 trusted not to lie, and one that does gains more by telling its colluders the secrets, which replay never showed.
 
+## Why replay cannot tie the chain to the owner
+
+A later review asked for that. The requirement is that two histories from one disk image draw differently, so something that differs between them must
+enter the secret. Without the owner online, that value comes from a replica, and whoever chooses it can try many.
+
+| Option | Why not |
+|---|---|
+| A verifiable random function of the owner's key and the nonce | Replay could check the derivation, but the leader holds that key and chooses the nonce, so it tries nonces instead of chains |
+| Followers derive the commitment again before they cosign | The same |
+| A nonce from a majority of the replicas | The last to answer chooses it, unless a commit-and-reveal protocol precedes every draw after a start |
+| Renew only after a declared restore, which continues as a successor | A snapshot of whole machines declares nothing. That trades a fault that happens for one that the model excludes |
+| The owner signs each renewal | Every restart of a replica would wait for the owner |
+
+With the owner's own chain, a lying leader would lose nothing: it holds the seed, and can tell its colluders which slots draw a partner. The limit is
+therefore stated in the promises, and `replay` prints it for every ledger with a renewal.
+
 ## Version 1 stays open
 
 Its transition draws from the revealed values, and release 0.1.0 must replay it. There, only an owner's order changes the chain, and a leader can only
