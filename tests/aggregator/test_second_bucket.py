@@ -6,7 +6,6 @@ from random import Random
 import pytest
 
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
-from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.aggregator.store import remote_backups
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
@@ -167,11 +166,3 @@ async def test_a_short_disk_without_a_second_bucket_replaces_rounds_by_their_bac
         disk.capacity_bytes = disk.get_used_bytes() + 20_000
     await cluster.wait_until_archived()
     assert count_backups(cluster) == 3
-
-
-def test_the_second_bucket_must_be_another_one():
-    archive = ArchiveSettings("https://s3.example.org", "updates", "id", "secret")
-    with pytest.raises(ValueError, match="same bucket"):
-        AggregatorSettings(archive=archive, backup_archive=archive)
-    with pytest.raises(ValueError, match="needs an archive"):
-        AggregatorSettings(backup_archive=archive)

@@ -23,6 +23,7 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.server.config import NodeConfig, NodeDirectory, NodeSettings
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
@@ -80,8 +81,13 @@ def apply_deployment(
 
 def copy_archive_secrets(old: RunDirectory, new: RunDirectory, settings: NodeSettings) -> list[str]:
     """Give each new aggregator the old run's `secret_key_file`. Return notes on missing ones."""
-    if (archive := settings.aggregator.archive) is None:
-        return []
+    archives = settings.aggregator.list_archives()
+    return [note for archive in archives for note in _copy_archive_secret(old, new, archive)]
+
+
+def _copy_archive_secret(
+    old: RunDirectory, new: RunDirectory, archive: ArchiveSettings
+) -> list[str]:
     notes, file_name = [], archive.secret_key_file
     access_key = archive.endpoint_url, archive.access_key_id
     for name in NodeRole.AGGREGATOR.select_names(new.read_urls().urls):
@@ -89,8 +95,8 @@ def copy_archive_secrets(old: RunDirectory, new: RunDirectory, settings: NodeSet
         nodes = (old.nodes_path / name, *sorted(old.nodes_path.glob("aggregator-*")))
         for node in nodes if target.is_relative_to(new.path.resolve()) else ():
             with suppress(ConfigurationError):
-                own = NodeDirectory(node).read_config().settings.aggregator.archive
-                is_same_key = own and (own.endpoint_url, own.access_key_id) == access_key
+                owned = NodeDirectory(node).read_config().settings.aggregator.list_archives()
+                is_same_key = access_key in [(i.endpoint_url, i.access_key_id) for i in owned]
                 if is_same_key and not target.exists():
                     secret = read_file(node / file_name, MAX_RECORD_FILE_BYTES)
                     write_file(target, secret, is_secret=True)

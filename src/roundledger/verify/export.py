@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
-from dataclasses import dataclass, field
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import partial
 from io import BytesIO
@@ -69,6 +69,18 @@ _FILE_ERRORS = (ConfigurationError, VerificationError)
 _Job = Callable[[], Awaitable[object]]
 
 
+class _MissingChunkError(UnavailableError):
+    """No server has a chunk of the dataset, which says nothing about the run's validity."""
+
+
+@contextmanager
+def _convert_missing_chunks() -> Iterator[None]:
+    try:
+        yield
+    except NotFoundError as error:
+        raise _MissingChunkError(str(error)) from error
+
+
 @dataclass(frozen=True)
 class ExportedCertificate(VerifiedCertificate):
     ancestry: Ancestry = field(default_factory=Ancestry, compare=False)
@@ -102,7 +114,17 @@ async def export_run(
         )
         if stored_ancestry is None or ancestry.certificates != stored_ancestry.certificates:
             await asyncio.to_thread(directory.write_ancestry, ancestry)
-        await _update_directory(session, directory, held, certificate, report_progress)
+        while True:
+            try:
+                await _update_directory(session, directory, held, certificate, report_progress)
+                break
+            except _MissingChunkError:
+                # Only a certificate that follows a removal justifies an export without its chunks.
+                number = certificate.finalization.round_number
+                later = await _fetch_certificate(session, directory, certificate, number)
+                if later.finalization.as_of == certificate.finalization.as_of:
+                    raise
+                certificate = replace(later, may_be_superseded=certificate.may_be_superseded)
     return ExportedCertificate(**vars(certificate), ancestry=ancestry)
 
 
@@ -302,7 +324,8 @@ class _Exporter:
         await _ensure_file(file.snapshot.get_path(self._directory), read_state, get_data)
 
     async def _fetch_dataset(self, removed: RemovedChunks) -> bytes:
-        return (await self._downloader.fetch_text(self._manifest.recipe.dataset, removed)).text
+        with _convert_missing_chunks():
+            return (await self._downloader.fetch_text(self._manifest.recipe.dataset, removed)).text
 
     async def _ensure_shard(self, dataset: ShardedDataset, shard_index: int) -> None:
         with suppress(VerificationError):
@@ -314,7 +337,8 @@ class _Exporter:
             for start in range(0, len(indexes), SHARD_BATCH_CHUNKS):
                 batch, chunks = indexes[start:][:SHARD_BATCH_CHUNKS], PartialDataset(dataset.spec)
                 kept = (index for index in batch if not contains_chunk(removed, index))
-                await self._downloader.fill_chunks(chunks, kept)
+                with _convert_missing_chunks():
+                    await self._downloader.fill_chunks(chunks, kept)
                 records = [
                     layout.encode_record(chunks.get_chunk(index))
                     if chunks.has_chunk(index)

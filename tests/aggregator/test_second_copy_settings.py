@@ -1,0 +1,57 @@
+"""A new run has a second copy of its backups or keeps them. An earlier run keeps its eviction."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.owner import unsigned_run
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import ClusterSettings, RunSettings, TrainingSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
+from roundledger.server.config import NodeSettings
+from roundledger.server.node import NodeContext
+from roundledger.server.roles import build_node
+
+ARCHIVE = ArchiveSettings("https://s3.example.org", "updates", "id", "secret")
+PARAMETER_COUNT = 1000
+
+
+def create_node_directory(path, **settings):
+    run_settings = RunSettings(
+        training=TrainingSettings(
+            "synthetic", program_settings={"parameter_count": PARAMETER_COUNT}
+        ),
+        cluster=ClusterSettings(beacon_length=4096),
+        nodes=NodeSettings(aggregator=AggregatorSettings(**settings)),
+    )
+    owner = create_run(path, run_settings)
+    return owner.run, owner.directory.get_node_directory("aggregator-0")
+
+
+def test_a_large_run_with_an_archive_needs_a_second_copy(tmp_path, monkeypatch):
+    monkeypatch.setattr(unsigned_run, "LARGE_RUN_PARAMETER_COUNT", PARAMETER_COUNT)
+    with pytest.raises(ConfigurationError, match="backup_archive"):
+        create_node_directory(tmp_path / "refused", archive=ARCHIVE)
+    second = replace(ARCHIVE, bucket="backups")
+    create_node_directory(tmp_path / "second", archive=ARCHIVE, backup_archive=second)
+    create_node_directory(tmp_path / "declared", archive=ARCHIVE, is_archive_replicated=True)
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_only_a_node_of_an_earlier_release_evicts_by_default(tmp_path, is_earlier_release):
+    run, directory = create_node_directory(tmp_path)
+    if is_earlier_release:
+        text = directory.config_path.read_text()
+        directory.config_path.write_text(text.replace("is_archive_replicated = false", ""))
+    with patch("roundledger.server.aggregator.node.Aggregator") as aggregator_type:
+        build_node(directory, directory.read_config(), NodeContext(run, 0, {}, None, None, None))
+    assert aggregator_type.call_args.args[1].is_archive_replicated is is_earlier_release
+
+
+def test_the_second_bucket_must_be_another_one():
+    with pytest.raises(ValueError, match="same bucket"):
+        AggregatorSettings(archive=ARCHIVE, backup_archive=ARCHIVE)
+    with pytest.raises(ValueError, match="needs an archive"):
+        AggregatorSettings(backup_archive=ARCHIVE)
