@@ -50,6 +50,7 @@ from roundledger.owner.successor_draft import (
     fetch_model_files,
     select_model_files,
 )
+from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, HandOver, Order
@@ -63,7 +64,11 @@ from roundledger.training.aggregation import StripeState
 from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.training.registry import find_program_class
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
-from roundledger.verify.downloads import fetch_current_certificate, fetch_optimizer_state
+from roundledger.verify.downloads import (
+    fetch_current_certificate,
+    fetch_optimizer_state,
+    fetch_verified_certificate,
+)
 from roundledger.verify.model_card import describe_withdrawal
 
 # Both clusters run at once, so that users can still ask the old one for advisories.
@@ -155,7 +160,7 @@ class Predecessor:
         self, handover: HandOver, urls: tuple[str, ...], successor: Successor
     ) -> ParentCheckpoint:
         async with open_session(self.owner.directory) as session:
-            ancestry = await self._fetch_ancestry()
+            ancestry = await self._fetch_ancestry(session)
             await self._check_terms(session, successor, ancestry)
             await self._check_rounds(session, successor, ancestry)
             await exchange_invite_count(self.owner, session.replica_names)
@@ -175,9 +180,12 @@ class Predecessor:
     def _read_parent_revocations(self) -> frozenset[CertificateId]:
         return RunDirectory(self.owner.directory.owner_path).read_revocations()
 
-    async def _fetch_ancestry(self) -> Ancestry:
+    async def _fetch_ancestry(self, session: Session) -> Ancestry:
         sources = dataclasses.replace(self.ancestors, revoked=self._read_parent_revocations())
-        ancestry = await fetch_ancestry(self.owner.run.manifest, sources)
+        run, logged = self.owner.run, tuple[AncestorStatus, ...]()
+        if run.manifest.parent and (await Reader(session).fetch_status()).final_round:
+            logged = (await fetch_verified_certificate(session, run)).finalization.ancestors
+        ancestry = await fetch_ancestry(run.manifest, sources, logged=logged)
         if ancestry.fork:
             self.report_progress(f"Skipped: {ancestry.fork}.")
         if (unchecked := ancestry.unchecked) and not self.skips_ancestors:
@@ -329,7 +337,10 @@ class Predecessor:
             step_count = states[0].step_count
         successor.settings.check_schedule(step_count)
         # The downloads can take minutes, so read everything that an order can change after them.
-        orders, ancestry = await self._check_terms(session, successor), await self._fetch_ancestry()
+        orders, ancestry = (
+            await self._check_terms(session, successor),
+            await self._fetch_ancestry(session),
+        )
         await check_undisputed(session, last_round)
         participants = await fetch_inherited_participants(session, self.owner, orders)
         certificate = await fetch_current_certificate(session, run, round_number)

@@ -53,6 +53,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
                 parent_closing=_read_parent_closing(directory, context.run),
                 connect_url=_connect_url,
             )
+            context = replace(context, initial_orders=directory.read_initial_orders(context.run))
             return Replica(context, config.settings.replica, keys, beacons)
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)

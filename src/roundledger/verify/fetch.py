@@ -247,7 +247,7 @@ async def _select_certificate(
         and selection.round_number is None
         and certificate.finalization.unaudited_count
     ):
-        found = (await _find_fully_verified(session, certificate)).finalization.round_number
+        found = (await find_fully_verified(session, certificate)).finalization.round_number
         certificate = replace(
             await fetch_newest_certificate(session, certificate.run, found),
             may_be_superseded=certificate.may_be_superseded,
@@ -295,9 +295,7 @@ async def _find_non_final_commit(reader: Reader, round_number: int) -> Committed
     return None if summary.phase is Phase.FINAL else summary.commit
 
 
-async def _find_fully_verified(
-    session: Session, latest: VerifiedCertificate
-) -> VerifiedCertificate:
+async def find_fully_verified(session: Session, latest: VerifiedCertificate) -> VerifiedCertificate:
     """Return the last certificate with no unaudited work, or that of round 1 if there is none."""
     lowest, highest = 1, latest.finalization.round_number
     while lowest < highest:

@@ -113,6 +113,12 @@ class Recomputation:
         # By log index: `_checkpoint`, and those of its round's retained commits.
         self._checkpoints = {INITIAL_COMMIT_INDEX: self._checkpoint}
 
+    @property
+    def latest_stripes(self) -> Callable[[], list[StripeState]]:
+        """Waits for the checkpoint of the round that was submitted last."""
+        checkpoint = self._checkpoint
+        return lambda: [stripe.result().state for stripe in checkpoint]
+
     def submit_round(
         self,
         commit: CommittedRound,

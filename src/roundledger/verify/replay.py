@@ -1,5 +1,6 @@
 """Offline replay: derives every final checkpoint from an export and checks every claim in it."""
 
+import os
 import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
@@ -23,7 +24,6 @@ from roundledger.ledger.certification import (
     list_voiding_convictions,
     list_withdrawals,
 )
-from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Finalization
@@ -49,6 +49,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS
+from roundledger.training.aggregation import StripeState
 from roundledger.training.exclusions import reads_chunks
 from roundledger.verify import spans
 from roundledger.verify.ancestry import Ancestry
@@ -126,9 +127,27 @@ def replay_export(
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
     `checkpoint` is one from `fetch`, which must be that of its round in the export.
     """
+    return _run_replay(Path(root), owner_key, reexecute, checkpoint, thread_count, report_progress)[
+        0
+    ]
+
+
+def derive_certified_stripes(root: Path, owner_key: PublicKey) -> list[StripeState]:
+    """Replay an export, and return the weights and the optimizer state of its certified round."""
+    thread_count = os.cpu_count() or 1
+    return _run_replay(root, owner_key, False, None, thread_count, ignore_progress)[1]
+
+
+def _run_replay(
+    root: Path,
+    owner_key: PublicKey | str | None,
+    reexecute: bool,
+    checkpoint: Path | str | None,
+    thread_count: int,
+    report_progress: ProgressCallback,
+) -> tuple[ReplayReport, list[StripeState]]:
     if thread_count < 1:
         raise ConfigurationError(f"{thread_count=} must be at least 1")
-    root = Path(root)
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     directory = open_export(root, owner_key)
     certified = directory.read_certificate().finalization
@@ -174,13 +193,12 @@ def replay_export(
         if reexecute:
             raise ReexecutionMismatchError(replay.recomputation.mismatches)
     advisories, withdrawals = list(state.advisories), list(list_withdrawals(state))
-    ancestry = directory.read_ancestry().add_logged(list_ancestor_statuses(state))
+    ancestry = directory.read_ancestry()
     if fetched:
         # It can be newer than the export.
         advisories += fetched.get_certificate().finalization.advisories
         withdrawals += fetched.get_certificate().finalization.withdrawals
         ancestry = ancestry.select_newer(fetched.ancestry)
-        ancestry = ancestry.add_logged(fetched.get_certificate().finalization.ancestors)
     report = ReplayReport(
         run_id=state.run_id,
         owner_key=state.manifest.owner_key,
@@ -207,7 +225,7 @@ def replay_export(
         unchecked_verdict_slots=tuple(replay.unchecked_verdict_slots),
     )
     check_uncertified_entries(directory, state)
-    return report
+    return report, replay.get_certified_stripes()
 
 
 def _load_fetched(
@@ -304,6 +322,7 @@ class _Replay:
         self._unaudited_counts: Counter[ParticipantIndex] = Counter()
         # The certified round and its contribution root.
         self._certified_round: tuple[FinalRound, Digest] | None = None
+        self.get_certified_stripes: Callable[[], list[StripeState]] = list
 
     @property
     def final_round_count(self) -> int:
@@ -450,6 +469,7 @@ class _Replay:
             details = event.decode_details()
             root = build_contribution_tree(self._run.run_id, details.headers).root
             self._certified_round = details.final_round, root
+            self.get_certified_stripes = self.recomputation.latest_stripes
 
     def _attach_passes(
         self, header: Header, contribution_id: ContributionId, contribution: FinalContribution
