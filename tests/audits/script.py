@@ -19,14 +19,16 @@ FIRST_AUDITOR = 1000
 class AuditScript(LedgerScript):
     """Audits every contribution unless `audit_fields` say otherwise. All auditors are online."""
 
-    def __init__(self, host_count, auditor_count, version=2, seed=0, **audit_fields):
+    def __init__(
+        self, host_count, auditor_count, version=2, seed=0, keyed_run=None, **audit_fields
+    ):
         super().__init__(0, auditors=())
         policy = replace(
             POLICY, audit=replace(SAMPLE_ONLY, **{"sample_ppm": MILLION} | audit_fields)
         )
         if version == 2:
             policy = PolicyV2(**asdict(policy), rederivation=Rederivation.SELECTIVE)
-        self.keyed_run = build_cached_run(policy, seed=seed)
+        self.keyed_run = keyed_run or build_cached_run(policy, seed=seed)
         self.state = create_state(self.keyed_run.run)
         self.substitutes = SubstitutePlanner(self.state)
         self.planner = create_audit_planner(self.state, [self.keyed_run.beacon])
