@@ -113,6 +113,7 @@ class Configuration:
     referee_compute_ms: int = 0
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
+    has_parent: bool = False
     has_archive: bool = False
     has_backup_archive: bool = False
     archive_sync_delay_ms: int = 0

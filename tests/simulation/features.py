@@ -15,6 +15,7 @@ from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.owner_orders import order_probation, take_data_down, withdraw_rounds
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
+from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_parent
 from tests.simulation.workload import amend_timing
 
 
@@ -25,6 +26,8 @@ class Feature(NamedTuple):
     adjust_configuration: Callable = lambda configuration, random: configuration
     # If set, this coroutine function replaces the faults and the checks that follow them.
     check_run: Callable | None = None
+    # If set, this coroutine function runs once the run is complete.
+    finish_run: Callable | None = None
 
 
 def _prepare_corruption(configuration, random):
@@ -82,6 +85,7 @@ FEATURES = {
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
     "owner_orders": Feature(1, (take_data_down, withdraw_rounds, order_probation), _read_data),
+    "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
 }

@@ -74,6 +74,8 @@ class Scenario:
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
             await simulation.check_progress()
         await simulation.check_completion()
+        if self._feature.finish_run:
+            await self._feature.finish_run(simulation)
         if has_wrong_value := bool(simulation.monitor.faulty_name):
             await replay_offline(simulation)
         if random.random() < 0.2 or has_wrong_value:

@@ -31,6 +31,7 @@ from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
 from tests.simulation.loop import SimulatedLoop
 from tests.simulation.patching import replace_attribute
+from tests.simulation.related_runs import ScriptedParent
 from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_seed
 
 # In virtual time. It covers a few of the clients' 20 s stall timeouts in sequence.
@@ -66,7 +67,11 @@ class Simulation(SimulatedCluster):
             stripe_groups=configuration.stripe_groups,
             seed=seed,
         )
+        self.parent = ScriptedParent(keyed_run) if configuration.has_parent else None
+        keyed_run = self.parent.successor if self.parent else keyed_run
         super().__init__(SimulatedLoop(seed), keyed_run, configuration.referee_count)
+        if self.parent:
+            self.parent.serve_verdicts(self)
         self.configuration = configuration
         self.replica_names = self.run.manifest.list_replica_names()
         self.replica_settings = configuration.replica_settings

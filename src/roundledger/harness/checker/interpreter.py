@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Set
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.orders import apply_order
+from roundledger.harness.checker.related_runs import RelatedRunRules
 from roundledger.harness.checker.rollbacks import RollbackRules
 from roundledger.harness.checker.rounds import RoundAttempt
 from roundledger.harness.checker.timeline import Member, State, Timeline
@@ -25,6 +26,14 @@ from roundledger.protocol.orders import Order, Pardon, Probation
 CADENCE_TOLERANCE_PERCENT = 10
 # After a pardon, this many contributions are audited twice.
 PROBATION_CONTRIBUTION_COUNT = 32
+IMPORTING_COMMANDS = entries.Enroll, entries.RecordReport, entries.RecordClosing
+CLOSED_COMMANDS = (
+    entries.OpenDispute,
+    entries.RecordVerdict,
+    entries.RecordEquivocation,
+    entries.SuspectEquivocation,
+    entries.RecordVariation,
+)
 
 
 class LedgerInterpreter:
@@ -35,6 +44,7 @@ class LedgerInterpreter:
         self._audits = AuditRules(timeline, truth, log)
         self._verdicts = VerdictRules(timeline, truth, self._audits, log)
         self._rollbacks = RollbackRules(timeline, truth)
+        self._related = RelatedRunRules(timeline, log)
         self._final_round = 0
         self._terms = timeline.states[0].terms
         self._log_index = self._time_ms = self._deadline_ms = 0
@@ -45,11 +55,18 @@ class LedgerInterpreter:
         if encoded_entry:
             entry = decode(encoded_entry, entries.Entry)
             self._time_ms = max(self._time_ms, entry.time_ms)
-            offenders = self._verdicts.apply_command(entry.command, decision, log_index)
-            self._convict_offenders(offenders)
+            command, imports_verdicts = entry.command, isinstance(entry.command, IMPORTING_COMMANDS)
+            if self._terms.is_retired and isinstance(command, CLOSED_COMMANDS):
+                if not decision.is_rejected:
+                    self._report_stale_entry(Check.OWNER_ORDER, "the run is retired")
+            elif not imports_verdicts:
+                self._convict_offenders(self._verdicts.apply_command(command, decision, log_index))
             if not decision.is_rejected:
-                self._apply_command(entry.command)
-                self._audits.apply_command(entry.command, decision, log_index, self._time_ms)
+                self._apply_command(command)
+                self._audits.apply_command(command, decision, log_index, self._time_ms)
+                self._related.apply_command(command, log_index)
+            if imports_verdicts:
+                self._convict_offenders(self._related.judge_convictions(decision, log_index))
             self._rollbacks.roll_back(log_index, self._time_ms)
         attempts = timeline.lineage[self._final_round :]
         state = State(

@@ -35,6 +35,7 @@ class RunTerms:
     window_ms: int
     is_paused: bool = False
     is_ended: bool = False
+    is_retired: bool = False
     # By participant index: the last round that had opened at its revocation.
     revocations: Mapping[int, int] = field(default_factory=dict)
     # (first round, schedule) of each amendment.
@@ -99,6 +100,10 @@ def apply_order(
     terms = replace(terms, applied_orders=(*terms.applied_orders, order))
     keys, commitments = terms.replica_keys, terms.beacon_commitments
     match order.action:
+        case orders.Pardon() | orders.Withdraw() if terms.is_retired:
+            return None
+        case orders.Retire() if final_round == terms.last_round:
+            return replace(terms, is_retired=True)
         case orders.Revoke(indexes):
             added: dict[int, int] = dict.fromkeys(indexes, last_opened_round)
             return replace(terms, revocations={**added, **terms.revocations})

@@ -4,6 +4,7 @@ from functools import cache, lru_cache
 from typing import Any
 
 from roundledger.harness.checker import participants
+from roundledger.harness.checker.related_runs import check_parent_status
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
@@ -40,6 +41,7 @@ class ReadChecker:
                 self._check_status(reply, log_index)
             case reads.CertificateReply() | attestations.AttestationReply():
                 self._check_certificate(request.round_number, reply.certificate, log_index)
+                check_parent_status(timeline, reply.certificate.finalization, log_index)
             case attestations.LedgerNoticeReply():
                 link_index = min(request.log_index or log_index, log_index)
                 state, notice = timeline.states[link_index], reply.notice.body

@@ -74,6 +74,9 @@ class Timeline:
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
         self.advisories: list[Advisory] = []
+        # The log index of each advisory of the parent run, and of the entry that closed that run.
+        self.parent_advisories: dict[Advisory, int] = {}
+        self.parent_closing_index = NEVER
         self.variations: list[Variation] = []
         # By contribution id. A header recurs if a second rollback restores its base.
         self.contributions: list[AcceptedHeader] = []

@@ -1,0 +1,95 @@
+"""Reports and closing statements, as "Related runs" of docs/formats.md defines them."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from roundledger.harness.checker.inputs import Decision
+from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.violations import Check, ViolationLog, require_equal
+from roundledger.protocol import entries
+from roundledger.protocol.certificates import Finalization
+from roundledger.protocol.history import Advisory
+from roundledger.protocol.manifest import Manifest, compute_run_id
+from roundledger.protocol.related_runs import KeyVerdict
+
+
+class RelatedRunRules:
+    def __init__(self, timeline: Timeline, log: ViolationLog) -> None:
+        self._timeline = timeline
+        self._log = log
+        # By `verdict_id`: whether it had a false pass.
+        self._logged: dict[tuple[bytes, int, int], bool] = {}
+        # By participant index: those that wait for its enrollment.
+        self._pending: defaultdict[int, list[KeyVerdict]] = defaultdict(list)
+
+    def apply_command(self, command: entries.Command, log_index: int) -> None:
+        """Call for a command that took effect."""
+        if isinstance(command, entries.RecordReport):
+            notice, manifest = command.report.notice.body, command.report.manifest.body
+            advisories = notice.finalization.advisories if notice.finalization else ()
+            number = notice.finalization.round_number if notice.finalization else None
+            link = self._timeline.run.manifest.parent
+            is_closed = notice.is_retired and link is not None and number == link.round_number
+            self._add_statement(manifest, notice.verdicts, advisories, is_closed, log_index)
+        elif isinstance(command, entries.RecordClosing):
+            closing = command.closing.body
+            manifest = closing.certificate.manifest.body
+            self._add_statement(manifest, closing.verdicts, closing.advisories, True, log_index)
+
+    def judge_convictions(self, decision: Decision, log_index: int) -> set[int]:
+        """Return whom the pending verdicts convict now, and report any other decision."""
+        timeline, required = self._timeline, set()
+        indexes = self._pending.keys() & timeline.members.keys()
+        for index in () if timeline.states[-1].terms.is_retired else indexes:
+            for verdict in self._pending.pop(index):
+                if verdict.invite_key != timeline.invite_keys[index]:
+                    continue
+                if not timeline.is_convicted(index, log_index):
+                    required.add(index)
+                if verdict.has_false_pass:
+                    earlier = timeline.conviction_indexes.get(index, [])[::2]
+                    value = log_index, log_index if index in required else max(earlier)
+                    timeline.disproved_passes.setdefault((index, verdict.conviction.slot), value)
+        for index in sorted(required - decision.offenders):
+            message = f"a related run's verdict did not convict participant {index} at {log_index=}"
+            self._log.add_violation(Check.OFFENDER_CONVICTED, message)
+        for index in sorted(decision.offenders - required):
+            message = f"participant {index} was convicted at {log_index=} without a verdict"
+            self._log.add_violation(Check.CONVICTION_EVIDENCE, message)
+        return required
+
+    def _add_statement(
+        self,
+        manifest: Manifest,
+        verdicts: Iterable[KeyVerdict],
+        advisories: Iterable[Advisory],
+        is_closed: bool,
+        log_index: int,
+    ) -> None:
+        timeline, run = self._timeline, self._timeline.run
+        if (link := run.manifest.parent) and link.run_id == compute_run_id(manifest):
+            for item in advisories:
+                if item.slot.round_number <= link.round_number:
+                    timeline.parent_advisories.setdefault(item, log_index)
+            if is_closed:
+                timeline.parent_closing_index = min(timeline.parent_closing_index, log_index)
+        if manifest.owner_key != run.manifest.owner_key or timeline.states[-1].terms.is_retired:
+            return
+        is_successor = manifest.parent is not None and manifest.parent.run_id == run.run_id
+        for verdict in verdicts:
+            held = self._logged.get(verdict.verdict_id)
+            if verdict.run_id != run.run_id and (held is None or verdict.has_false_pass > held):
+                self._logged[verdict.verdict_id] = verdict.has_false_pass
+                if is_successor or not verdict.is_pardoned:
+                    self._pending[verdict.conviction.participant_index].append(verdict)
+
+
+def check_parent_status(timeline: Timeline, finalization: Finalization, log_index: int) -> None:
+    """A certificate that is served at `log_index` states all that the ledger has logged by then."""
+    expected = (
+        {item for item, index in timeline.parent_advisories.items() if index <= log_index},
+        timeline.parent_closing_index <= log_index,
+    )
+    status = next(iter(finalization.ancestors), None)
+    actual = (set(status.advisories), status.is_closed) if status else (set(), False)
+    require_equal(Check.CERTIFICATE, "the parent's advisories and closing", actual, expected)
