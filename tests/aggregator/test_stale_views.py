@@ -15,7 +15,7 @@ from roundledger.protocol.api.stripes import (
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.orders import Pardon
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
-from roundledger.server.aggregator.ingest import uploads
+from roundledger.server.aggregator.ingest import decisions
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.ledger.script import POLICY
@@ -121,7 +121,7 @@ async def test_a_lagging_member_does_not_refuse_a_pardoned_substitute_for_good(m
     await asyncio.sleep(1)
     cluster.network.partition(["aggregator-2"], ["replica-0"])
     # What a state says in which the slot still holds the substitute's fake.
-    monkeypatch.setattr(uploads, "judge_upload", lambda *_: Admission.EQUIVOCATION)
+    monkeypatch.setattr(decisions, "judge_upload", lambda *_: Admission.EQUIVOCATION)
     cluster.replica.convict_participant(0)
     cluster.replica.apply_order(Pardon((0,)))
     with pytest.raises(UnavailableError):
@@ -156,7 +156,7 @@ async def test_a_lagging_member_does_not_call_an_accepted_upload_superseded(monk
     cluster.network.partition(["aggregator-2"], ["replica-0"])
     assert await cluster.send_upload(0, upload, wait_ms=1_000) == "accepted"
     # What a state says in which the slot still holds a convicted substitute's update.
-    monkeypatch.setattr(uploads, "judge_upload", lambda *_: Admission.SLOT_FILLED)
+    monkeypatch.setattr(decisions, "judge_upload", lambda *_: Admission.SLOT_FILLED)
     with pytest.raises(UnavailableError):
         await cluster.send_upload(2, upload)
 

@@ -10,7 +10,6 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.ledger.admission import Admission
-from roundledger.ledger.duties import build_assignment
 from roundledger.ledger.state import Round
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.reads import (
@@ -31,7 +30,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.replies import Assignment, NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.caching import LruCache, SingleFlight
@@ -118,9 +117,6 @@ class LedgerView(LedgerFollower):
         if state.final_round > state.head_round:
             raise UnavailableError(f"final_round={state.final_round} exceeds head_round")
         return state.final_round
-
-    def get_assignment(self) -> Assignment | None:
-        return build_assignment(self.state, self.state.time_ms)
 
     def has_wrong_signature(self, header: SignedHeader) -> bool:
         """Return whether no enrolled executor signed `header`."""
