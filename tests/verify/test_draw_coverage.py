@@ -17,6 +17,7 @@ from roundledger.verify.export_directory import open_export
 from roundledger.verify.export_index import write_index
 from roundledger.verify.replay import replay_export
 from roundledger.verify.snapshots import Snapshot
+from tests.support.commands import run_command
 from tests.verify.test_selective_replay import selective_run  # noqa: F401
 
 
@@ -51,6 +52,14 @@ def test_spans_that_end_before_each_reveal_check_every_draw(directory):
     split_before_reveals(directory, [])
     assert replay_export(directory.root) == expected
     assert expected.checked_counts["audit_draws"] > 0 == expected.unchecked_draw_count
+
+
+def test_replay_says_that_the_replicas_committed_to_the_beacon(directory, finished_run):
+    assert (
+        "Not checked: that the replicas did not choose"
+        in run_command("replay", directory.root).stdout
+    )
+    assert not replay_export(finished_run.export).has_renewed_beacon  # A version 1 run.
 
 
 def test_segment_with_entries_after_its_snapshot_is_refused(directory):

@@ -124,6 +124,11 @@ def replay_directory(
         lines.append("Not checked: that each contribution is correct (pass --reexecute).")
     if count := report.unchecked_draw_count:
         lines.append(f"Not checked: {count:,} audit draws whose secret the ledger never reveals.")
+    if report.has_renewed_beacon:
+        lines.append(
+            "Not checked: that the replicas did not choose the audits' beacon chain "
+            "(its commitment is theirs, not the owner's)."
+        )
     if report.ancestry.certificates or report.ancestry.unchecked:
         lines.append("Not checked: the rounds of ancestor runs (replay an export of each).")
     if owner_key is None:

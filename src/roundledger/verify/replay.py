@@ -106,6 +106,9 @@ class ReplayReport:
     # The draws for those rounds whose secret the ledger does not reveal: they used a beacon chain
     # that the owner then replaced, or followed a challenge after the last reveal.
     unchecked_draw_count: int
+    # Some draws follow a beacon chain to which a leader committed, and not the owner. Only the
+    # owner's secret seed could show that the leader derived that chain instead of choosing it.
+    has_renewed_beacon: bool
     ancestry: Ancestry
     # The fakes in pruned rounds, which replay always re-executes.
     fakes: tuple[Mismatch, ...]
@@ -220,6 +223,7 @@ def _run_replay(
             for number, count in replay.unchecked_draw_counts.items()
             if number <= finalization.round_number
         ),
+        has_renewed_beacon=state.audits.renewal_index > 0,
         ancestry=ancestry,
         fakes=tuple(sorted(replay.recomputation.mismatches)),
         unchecked_verdict_slots=tuple(replay.unchecked_verdict_slots),
