@@ -9,18 +9,14 @@ from msgspec.structs import replace
 
 from roundledger.client.reader import Reader
 from roundledger.harness.observer import LedgerObserver
-from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import (
-    POLL_DUTIES,
     SUBMIT_ORDER,
     OrderRequest,
-    PollRequest,
-    Presence,
 )
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.replies import InvalidRequestError, RequestError
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.takedowns import ChunkRange
 from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluster
@@ -198,53 +194,6 @@ def test_aggregator_that_starts_late_does_not_submit_the_uploads_of_a_lost_histo
         assert not state.convictions
 
     cluster.loop.run(run_scenario())
-
-
-def test_host_signs_for_servers_of_0_2_0_and_again_after_their_upgrade():
-    run, signature_sizes = RestorableRun(build_decoder_recipe()), []
-    cluster, dispatch, is_upgraded = run.cluster, Service.dispatch, False
-
-    async def imitate_release(service, endpoint, request):
-        if endpoint is UPLOAD_STRIPE and request.header.body.slot.round_number == 3:
-            signature_sizes.append(len(request.header.signature))
-        reply = await dispatch(service, endpoint, request)
-        if endpoint is POLL_DUTIES and reply.exclusions_digest and not is_upgraded:
-            exclusions = cluster.observer.state.exclusions
-            return replace(reply, exclusions=exclusions, exclusions_digest=None)
-        return reply
-
-    async def run_scenario():
-        nonlocal is_upgraded
-        await run.start_run()
-        await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
-        await run.exclude_data()
-        await wait_until(lambda: signature_sizes)
-        assert set(signature_sizes) == {64}
-        is_upgraded = True
-        await run.wait_for_credit(0, 4)
-
-    with patch.object(Service, "dispatch", imitate_release):
-        cluster.loop.run(run_scenario())
-
-
-def test_client_of_an_earlier_release_is_refused_after_an_exclusion_and_after_its_loss():
-    run = RestorableRun(build_decoder_recipe())
-
-    async def run_scenario():
-        await run.start_run()
-        key = ParticipantSpec(run.cluster.build_invitation(0)).derive_signing_key()
-        presence = key.sign(run.cluster.run.run_id, Presence(0, 0, False))
-        session = run.cluster.create_session("release-0.2.0")
-        await session.call_replica(POLL_DUTIES, PollRequest(presence))
-        await run.exclude_data()
-        request = PollRequest(presence, known_exclusion_count=1)
-        with pytest.raises(InvalidRequestError, match=r"needs roundledger 0\.3\.0"):
-            await session.call_replica(POLL_DUTIES, request)
-        run.restore_backup()
-        with pytest.raises(InvalidRequestError, match="as after a restore"):
-            await run.cluster.create_session("release-0.2.0").call_replica(POLL_DUTIES, request)
-
-    run.cluster.loop.run(run_scenario())
 
 
 def test_followers_return_to_the_latest_ledger_from_a_rejected_one():

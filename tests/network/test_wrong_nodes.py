@@ -10,10 +10,11 @@ from roundledger.client.connection import connect_run
 from roundledger.network.http_server import HttpServer
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.settings import HttpSettings
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.participation import POLL_DUTIES
 from roundledger.protocol.api.reads import GET_RUN, RunReply
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import WrongNodeError
+from roundledger.protocol.versions import PROTOCOL_VERSION, FormatVersionError
 from tests.network.support import (
     ECHO,
     POSITION,
@@ -32,16 +33,17 @@ RUN, OTHER_RUN = (build_test_run(seed=seed).run for seed in (0, 1))
 
 
 @asynccontextmanager
-async def serve_node(run, *, is_replica=True, checks_run=True, node_urls=None):
+async def serve_node(run, *, is_replica=True, node_urls=None, version=PROTOCOL_VERSION):
     """Yield the node's URL and service."""
 
     async def get_run(_):
-        return RunReply(POSITION, run.signed_manifest, node_urls or {})
+        return RunReply(POSITION, run.signed_manifest, node_urls or {}, version)
 
     service = EchoService()
     if is_replica:
+        service.bind(POLL_DUTIES, service.return_request)
         service.bind(GET_RUN, get_run)
-    server = HttpServer(service, HttpSettings(), run.run_id if checks_run else None)
+    server = HttpServer(service, HttpSettings(), run.run_id)
     async with run_server(server) as port:
         yield f"http://127.0.0.1:{port}", service
 
@@ -58,18 +60,6 @@ def test_node_of_another_run_runs_no_handler_and_the_other_url_is_used():
                 await transport.call("node", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
             assert await transport.call("node", ECHO, Echo(), timeout_ms=TIMEOUT_MS) == Echo()
             assert wrong_service.request_count == 0
-
-    run_without_stalls(scenario())
-
-
-def test_reply_of_an_older_node_of_another_run_is_refused():
-    async def scenario():
-        async with (
-            serve_node(OTHER_RUN, checks_run=False) as (url, _),
-            HttpTransport({"node": url}, TRUST, run_id=RUN.run_id) as transport,
-        ):
-            with pytest.raises(WrongNodeError):
-                await transport.call("node", GET_RUN, Empty(), timeout_ms=TIMEOUT_MS)
 
     run_without_stalls(scenario())
 
@@ -134,3 +124,33 @@ def test_silent_url_is_left_although_no_call_reaches_its_timeout():
                 assert transport.node_urls["node"] == url
 
     run_without_stalls(scenario())
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "headers", "expected"),
+    [
+        ("GET", "/v1/run", {}, None),
+        ("GET", "/v1/run", {"Roundledger-Run": RUN.run_id.hex(), "User-Agent": "curl"}, None),
+        ("GET", "/v1/run", {"Roundledger-Run": RUN.run_id.hex()}, b"upgrade the client to"),
+        ("GET", "/v1/run", {"Roundledger-Protocol": PROTOCOL_VERSION + 1}, b"upgrade the server"),
+        ("POST", "/v1/duties", {"User-Agent": "curl"}, b"upgrade the client to"),
+    ],
+)
+def test_client_of_another_version_learns_what_to_upgrade(method, path, headers, expected):
+    async def scenario():
+        async with serve_node(RUN) as (url, _):
+            port = int(url.rpartition(":")[2])
+            return await send_raw_request(port, build_request(method, path, headers))
+
+    response = run_without_stalls(scenario())
+    assert response.status == (400 if expected else 200)
+    assert (expected or b"") in response.body
+
+
+def test_connection_refuses_the_server_of_an_earlier_release():
+    async def scenario():
+        async with serve_node(RUN, version=2) as (url, _), connect_run(url, RUN.manifest.owner_key):
+            pass
+
+    with pytest.raises(FormatVersionError, match="upgrade the server to roundledger"):
+        run_without_stalls(scenario())

@@ -98,13 +98,12 @@ async def test_duties_carry_the_owners_orders():
     replica.apply_order(AmendTiming(2_000, 4_000, 100, 2_000, 1_000))
     replica.run_rounds()
     replica.apply_order(handover := HandOver(("https://successor.invalid",), False))
-    duties = await replica.poll_duties(accepts_exclusions_digest=True)
+    duties = await replica.poll_duties()
     digest = hash_exclusions(replica.state.exclusions)
     assert (duties.exclusions_digest, duties.round_ms) == (digest, 2_000)
     assert (duties.handover, duties.waiting_for) == (None, "the run ends with round 1")
     replica.settle_rounds()
-    duties = await replica.poll_duties(known_exclusion_count=1)
-    assert (duties.exclusions, duties.handover) == ((), handover)
+    assert (await replica.poll_duties()).handover == handover
 
 
 @run_simulated

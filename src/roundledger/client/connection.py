@@ -15,7 +15,12 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.replies import NotFoundError, WrongNodeError
 from roundledger.protocol.signatures import PublicKey, parse_public_key
-from roundledger.protocol.versions import FormatVersionError, UnsupportedManifestError
+from roundledger.protocol.versions import (
+    PROTOCOL_VERSION,
+    FormatVersionError,
+    UnsupportedManifestError,
+    describe_protocol_mismatch,
+)
 
 UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
@@ -85,6 +90,10 @@ async def connect_run(
             raise ConfigurationError(
                 f"{' or '.join(map(repr, urls))} is not the base URL of a replica: {error}"
             ) from error
+        if reply.protocol_version != PROTOCOL_VERSION:
+            raise FormatVersionError(
+                describe_protocol_mismatch("this program", "the server", reply.protocol_version)
+            )
         run = verify_manifest(reply.manifest, owner_key)
         node_urls = select_valid_urls(reply.node_urls)
         transport.run_id = run.run_id

@@ -49,7 +49,7 @@ class KnownExclusions:
         numbers = [duties.final_round, duties.assignment.round_number if duties.assignment else 0]
         numbers += [task.header.body.slot.round_number for task in duties.audits]
         numbers += [task.header.body.slot.round_number for task in duties.disputes]
-        digest = duties.exclusions_digest or hash_exclusions(duties.exclusions)
+        digest = duties.exclusions_digest or hash_exclusions(())
         self._observe_report(_Report(replica_name, digest, max(numbers)))
 
     def forget_rounds(self) -> None:

@@ -84,8 +84,6 @@ class Host:
         self._signing_history = signing_history
         self._duties: Duties | None = None
         self._deadline_ms: float | None = None
-        # Servers of release 0.2.0 cannot decode a signature that names exclusions.
-        self._names_exclusions = True
         self._hedging = UploadHedging()
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
@@ -98,13 +96,6 @@ class Host:
         remaining_ms = duties.assignment.remaining_ms if duties.assignment else None
         self._deadline_ms = None if remaining_ms is None else get_monotonic_ms() + remaining_ms
         self._duties = replace(duties, deltas=())
-        # Only those servers send the list instead of its digest.
-        if self._names_exclusions == bool(duties.exclusions):
-            self._names_exclusions = not duties.exclusions
-            for job in self._jobs.values():  # Their uploads would be refused from now on.
-                if job.task:
-                    job.task.cancel()
-            self._jobs = {}
         self._reconcile_jobs(duties)
         commit = duties.head_commit if self._context.settings.is_host else None
         if commit and not (self._prefetch and self._prefetch[0] == commit):
@@ -189,7 +180,7 @@ class Host:
         if refusal := await self._register_header(header, job):
             context.emit_event(RequestFailed(refusal))
             return SlotOutcome.INVALID
-        is_named = self._names_exclusions and job.exclusions_digest != hash_exclusions(())
+        is_named = job.exclusions_digest != hash_exclusions(())
         signed_header = context.sign_statement(header, job.exclusions_digest if is_named else None)
         context.emit_event(HeaderSigned(header))
         start_ms = get_monotonic_ms()

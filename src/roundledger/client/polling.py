@@ -44,7 +44,6 @@ class DutyPoller:
             known_version=self._known_version,
             wait_ms=self._wait_ms,
             held_weights_digest=held_weights_digest,
-            accepts_exclusions_digest=True,
         )
         duties = await self._send_poll(request)
         if session.pause_count != pause_count:

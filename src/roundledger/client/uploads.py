@@ -18,7 +18,7 @@ from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT
 from roundledger.training.execution import Execution
 
@@ -66,8 +66,7 @@ class _StripeSender:
     ) -> ReplyT:
         send = partial(self._session.transport.call, node_name, endpoint, timeout_ms=timeout_ms)
         if self._has_sent and len(request.payload) > MAX_UNASKED_PAYLOAD_BYTES:
-            # An aggregator of release 0.1.0 calls an empty payload invalid.
-            with suppress(NotFoundError, InvalidRequestError):
+            with suppress(NotFoundError):
                 return await send(
                     structs.replace(request, payload=memoryview(b""), omits_payload=True)
                 )

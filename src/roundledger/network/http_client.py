@@ -131,7 +131,7 @@ def create_session(base_url: str, trust: ServerTrust | None) -> aiohttp.ClientSe
         connector=connector,
         proxy=proxy,
         cookie_jar=aiohttp.DummyCookieJar(),
-        skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        skip_auto_headers=("Accept-Encoding",),
         timeout=aiohttp.ClientTimeout(),
     )
 

@@ -15,6 +15,8 @@ from roundledger.protocol.replies import InvalidRequestError
 MESSAGEPACK_TYPE = "application/vnd.msgpack"
 # The run that a request is meant for, in hexadecimal. It is optional.
 RUN_HEADER = "Roundledger-Run"
+# The client's `PROTOCOL_VERSION`. It is optional unless the route has `needs_version`.
+VERSION_HEADER = "Roundledger-Protocol"
 # The result of `format_credential`, on a request with a body. It is optional.
 CREDENTIAL_HEADER = "Roundledger-Credential"
 # The fields of a `RangeRead` that travel in the `Range` header.

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import re
 import socket
 import ssl
 import time
@@ -22,7 +23,13 @@ from roundledger.network.http_connections import (
     ClientLimits,
     TrafficClass,
 )
-from roundledger.network.http_mapping import CREDENTIAL_HEADER, RUN_HEADER, Router, parse_parameters
+from roundledger.network.http_mapping import (
+    CREDENTIAL_HEADER,
+    RUN_HEADER,
+    VERSION_HEADER,
+    Router,
+    parse_parameters,
+)
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
 from roundledger.network.listener import Listener
@@ -42,17 +49,39 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
 from roundledger.protocol.upload_credentials import KeyLookup, find_credential_signer
+from roundledger.protocol.versions import (
+    PROTOCOL_VERSION,
+    UNNAMED_PROTOCOL_VERSION,
+    describe_protocol_mismatch,
+)
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 _CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
+_VERSION_HEADER_KEY = VERSION_HEADER.lower().encode()
+_VERSION_TEXT = str(PROTOCOL_VERSION)
 
 _Handler = Callable[[ClientConnection], Awaitable[None]]
 # Takes a request's path and query parameters.
 _HandlerFactory = Callable[[dict[str, str]], _Handler]
 
 logger = logging.getLogger(__name__)
+
+
+def _is_unversioned_release(connection: ClientConnection) -> bool:
+    """Programs of release 0.3.0 name the run, and omit two headers that other clients send."""
+    headers = connection.headers
+    return _RUN_HEADER_KEY in headers and not (
+        b"user-agent" in headers or b"accept-encoding" in headers
+    )
+
+
+def _verify_version(connection: ClientConnection, *, is_required: bool) -> None:
+    text = connection.get_header(_VERSION_HEADER_KEY)
+    if text != _VERSION_TEXT and (text or is_required):
+        version = int(text) if re.fullmatch("[0-9]{1,9}", text) else UNNAMED_PROTOCOL_VERSION
+        raise InvalidRequestError(describe_protocol_mismatch("the server", "the client", version))
 
 
 class HttpServer:
@@ -144,6 +173,7 @@ class HttpServer:
             if connection.parse_error is not None:
                 raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
             self._verify_run(connection)
+            _verify_version(connection, is_required=_is_unversioned_release(connection))
             await self._get_handler(connection.method, connection.target)(connection)
         except RequestError as error:
             await self._send_error(connection, error)
@@ -227,6 +257,8 @@ class HttpServer:
 
     async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
         limits, endpoint = self._limits, binding.endpoint
+        if endpoint.route and endpoint.route.needs_version:
+            _verify_version(connection, is_required=True)
         if b"content-length" not in connection.headers:
             raise InvalidRequestError("a POST request needs a Content-Length header")
         # llhttp has checked that it is a 64-bit number, but it allows any number of leading zeros.

@@ -16,13 +16,12 @@ from roundledger.network.http_mapping import (
     MESSAGEPACK_TYPE,
     RANGE_FIELDS,
     RUN_HEADER,
+    VERSION_HEADER,
     format_target,
 )
 from roundledger.network.tls import ServerTrust, normalize_url
-from roundledger.protocol.api.reads import CertificateReply, RunReply, Status
 from roundledger.protocol.api.stripes import ByteRange, RangeRead
-from roundledger.protocol.certificates import Certificate
-from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
@@ -33,6 +32,7 @@ from roundledger.protocol.replies import (
     build_error,
 )
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Route
+from roundledger.protocol.versions import PROTOCOL_VERSION
 
 if TYPE_CHECKING:
     from aiohttp import ClientResponse, ClientSession
@@ -206,11 +206,7 @@ class HttpTransport:
         if response.status != HTTPStatus.OK:
             body = await exchange.read_body(MAX_ERROR_BYTES, self.download_limit)
             raise build_error(decode(body, ErrorReply))
-        reply = decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
-        # Nodes before release 0.3.0 ignore `RUN_HEADER`, but some replies name their run.
-        if self.run_id and (run_id := _find_run_id(reply)) and run_id != self.run_id:
-            raise WrongNodeError(f"this node serves run {run_id.hex()}, not {self.run_id.hex()}")
-        return reply
+        return decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
 
     async def _read_range(
         self, exchange: Exchange, response: ClientResponse, read: RangeRead
@@ -226,15 +222,6 @@ class HttpTransport:
             return ByteRange(memoryview(b""), int(match[2]))
         body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self.download_limit)
         return ByteRange(memoryview(body), int(match[2]))
-
-
-def _find_run_id(reply: object) -> Digest | None:
-    match reply:
-        case Status(run_id=run_id):
-            return run_id
-        case RunReply(manifest=manifest) | CertificateReply(certificate=Certificate(manifest)):
-            return hash_values("run", manifest.body)
-    return None
 
 
 class _UntypedReplyError(DecodingError):
@@ -262,7 +249,7 @@ def _create_limit(bytes_per_second: float | None) -> BandwidthLimit | None:
 
 def _build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes | None]:
     """Return the method, target, headers and body."""
-    headers = {"Accept": MESSAGEPACK_TYPE}
+    headers = {"Accept": MESSAGEPACK_TYPE, VERSION_HEADER: str(PROTOCOL_VERSION)}
     if route.method == "POST":
         return "POST", route.path, headers | {"Content-Type": MESSAGEPACK_TYPE}, encode(request)
     if not route.immutable:

@@ -15,7 +15,12 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
-from roundledger.network.http_mapping import MESSAGEPACK_TYPE, PATH_PARAMETER, RANGE_FIELDS
+from roundledger.network.http_mapping import (
+    MESSAGEPACK_TYPE,
+    PATH_PARAMETER,
+    RANGE_FIELDS,
+    VERSION_HEADER,
+)
 from roundledger.network.http_pages import Page
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol import api
@@ -148,7 +153,10 @@ class _OperationBuilder:
             for field in msgspec.structs.fields(endpoint.request_type)
             if not (route.immutable and field.name in RANGE_FIELDS)
         ]
-        header_names = ("Range", "If-Range", "If-None-Match") if route.immutable else ()
+        header_names: tuple[str, ...] = (
+            ("Range", "If-Range", "If-None-Match") if route.immutable else ()
+        )
+        header_names += (VERSION_HEADER,) if route.needs_version else ()
         return parameters + [
             {"name": name, "in": "header", "schema": {"type": "string"}} for name in header_names
         ]

@@ -18,8 +18,7 @@ from roundledger.protocol.signatures import (
     Statement,
     verify_signature,
 )
-
-PROTOCOL_VERSION = 2
+from roundledger.protocol.versions import PROTOCOL_VERSION, describe_protocol_mismatch
 
 
 @dataclass(frozen=True)
@@ -83,7 +82,7 @@ class Handshake:
     def _check_hello(self, hello: Hello) -> Hello:
         if hello.protocol_version != PROTOCOL_VERSION:
             raise VerificationError(
-                f"peer has protocol_version={hello.protocol_version}, expected {PROTOCOL_VERSION}"
+                describe_protocol_mismatch("this node", "the peer", hello.protocol_version)
             )
         if hello.node_name not in self._identity.peer_keys:
             raise VerificationError(f"peer {hello.node_name!r} is not a node of this cluster")

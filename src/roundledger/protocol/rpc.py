@@ -66,6 +66,8 @@ class Route:
     immutable: bool = False
     # Rounds depend on this GET. Like every POST, it never queues behind the requests of readers.
     is_round_traffic: bool = False
+    # The request must name its protocol version, because a wrong one could convict its sender.
+    needs_version: bool = False
 
 
 @dataclass(frozen=True, eq=False)

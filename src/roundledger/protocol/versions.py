@@ -1,4 +1,4 @@
-"""Refuses stored data of another format version. docs/formats.md lists every format."""
+"""Refuses programs and stored data of another version. docs/formats.md lists every format."""
 
 from typing import get_args
 
@@ -6,6 +6,12 @@ import msgspec
 
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import ConfigurationError
+
+# Of all messages between programs. Raise it whenever an earlier program could misread one.
+PROTOCOL_VERSION = 3
+# The first release with that version, and the version of the releases that name none over HTTP.
+PROTOCOL_RELEASE = "0.4.0"
+UNNAMED_PROTOCOL_VERSION = 2
 
 
 class FormatVersionError(ConfigurationError):
@@ -22,6 +28,17 @@ class _VersionedArray(msgspec.Struct, array_like=True):
 
 class _VersionedMap(msgspec.Struct):
     format_version: int
+
+
+def describe_protocol_mismatch(own_name: str, other_name: str, other_version: int) -> str:
+    """Say which of two programs to upgrade."""
+    advice = f"upgrade {other_name} to roundledger {PROTOCOL_RELEASE} and start it again"
+    if other_version > PROTOCOL_VERSION:
+        advice = f"upgrade {own_name} to the release of {other_name}"
+    return (
+        f"{other_name} has protocol_version={other_version}, and {own_name} has "
+        f"{PROTOCOL_VERSION}; {advice}"
+    )
 
 
 def check_format_version(source: object, version: object, supported_version: object) -> None:

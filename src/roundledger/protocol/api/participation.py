@@ -20,7 +20,6 @@ from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signature, Signed, Statement
-from roundledger.protocol.takedowns import Exclusion
 
 # The deltas of a model up to this size travel with duties, at about one byte per parameter.
 MAX_ATTACHED_PARAMETER_COUNT = 128 * 1024
@@ -51,9 +50,6 @@ class PollRequest(Message, frozen=True):
     wait_ms: Unsigned = 0
     # The weights that the participant holds or is loading, if it accepts `Duties.deltas`.
     held_weights_digest: Digest | None = None
-    known_exclusion_count: Unsigned = 0
-    # Asks for `Duties.exclusions_digest` instead of `Duties.exclusions`.
-    accepts_exclusions_digest: bool = False
 
 
 class AuditTask(Message, frozen=True):
@@ -98,11 +94,9 @@ class Duties(Reply, frozen=True):
     round_ms: Unsigned | None = None
     # Set once the run is complete, if it has a successor.
     handover: HandOver | None = None
-    # All of the run's, if it has more than the request's `known_exclusion_count`.
-    exclusions: tuple[Exclusion, ...] = ()
     # The active hosts. They all call at once when a round opens, which delays every reply.
     host_count: Unsigned = 0
-    # The digest of all of the run's exclusions, if it has any and the request accepts it.
+    # The digest of all of the run's exclusions, if it has any.
     exclusions_digest: Digest | None = None
     # Set if the owner has amended the timing.
     move_timeout_ms: Unsigned | None = None
@@ -133,14 +127,14 @@ ENROLL = Endpoint(
     EnrollRequest,
     Reply,
     "Redeem an invite. Repeating the request with the same key succeeds.",
-    Route(NodeRole.REPLICA, "POST", "/v1/enrollments"),
+    Route(NodeRole.REPLICA, "POST", "/v1/enrollments", needs_version=True),
 )
 POLL_DUTIES = Endpoint(
     "poll_duties",
     PollRequest,
     Duties,
     "Wait for slots to fill, audits to run and disputes to answer.",
-    Route(NodeRole.REPLICA, "POST", "/v1/duties"),
+    Route(NodeRole.REPLICA, "POST", "/v1/duties", needs_version=True),
 )
 SUBMIT_PASSES = Endpoint(
     "submit_passes",

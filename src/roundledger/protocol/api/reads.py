@@ -29,6 +29,7 @@ from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.versions import UNNAMED_PROTOCOL_VERSION
 
 
 class Phase(StrEnum):
@@ -44,6 +45,7 @@ class RunReply(Reply, frozen=True):
     manifest: SignedManifest
     # The base URL at which clients reach each node, by node name.
     node_urls: dict[str, str]
+    protocol_version: Unsigned = UNNAMED_PROTOCOL_VERSION
 
 
 class Blocker(Message, frozen=True):
@@ -191,7 +193,7 @@ class EntriesReply(Reply, frozen=True):
     # Each is an encoded `Entry`, or empty. A node limits the bytes of one reply.
     entries: tuple[bytes, ...]
     # Opaque values that identify the log before `entries`, and with them. Those of a restored log
-    # differ. None if there are no entries, and before release 0.3.0.
+    # differ. None if there are no entries.
     start_digest: Digest | None = None
     end_digest: Digest | None = None
 

@@ -16,7 +16,7 @@ from roundledger.protocol.entries import OpenRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.protocol.takedowns import hash_exclusions
 from roundledger.server.key_limits import KeyLimiter
@@ -92,8 +92,6 @@ class DutyService:
             # A ledger that has lost the enrollment must not make the participant leave.
             await self._applier.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
-        await self._verify_exclusion_count(request.known_exclusion_count)
-        self._check_release(request)
         await self._applier.wait_for_index(request.min_log_index)
         self._liveness.start_poll(presence)
         try:
@@ -102,25 +100,6 @@ class DutyService:
                 await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(presence)
-
-    async def _verify_exclusion_count(self, known_count: int) -> None:
-        """A client that only counts exclusions keeps lost ones, and would be convicted for that."""
-        if known_count > len(self._state.exclusions):
-            await self._applier.synchronize()
-        if known_count > (count := len(self._state.exclusions)):
-            raise InvalidRequestError(
-                f"known_exclusion_count={known_count}, but the ledger has {count} exclusions, as "
-                "after a restore from a backup; start the command again"
-            )
-
-    def _check_release(self, request: PollRequest) -> None:
-        """Earlier releases neither sign a round's exclusions nor decode such signatures."""
-        state = self._state
-        if state.exclusions and not (request.accepts_exclusions_digest or state.is_run_complete):
-            raise InvalidRequestError(
-                "the owner has excluded data, so this run needs roundledger 0.3.0 or later; "
-                "upgrade, and start the command again"
-            )
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index
@@ -172,8 +151,6 @@ class DutyService:
         round_, open_slots = duties.find_open_slots(state, index)
         assignment = duties.build_assignment(state, self._applier.estimate_time_ms(), round_)
         is_head_new = round_ is not None and round_.base.commit != state.head_commit
-        has_new_exclusions = len(state.exclusions) > request.known_exclusion_count
-        has_digest = request.accepts_exclusions_digest and state.exclusions
         return Duties(
             position=state.position,
             version=self._versions.get_version(index),
@@ -193,9 +170,8 @@ class DutyService:
             if assignment and open_slots
             else (),
             head_commit=state.head_commit if is_head_new else None,
-            exclusions=state.exclusions if has_new_exclusions and not has_digest else (),
             busy_replica_name=self._liveness.view.busy_replica_name,
             host_count=len(state.active_hosts),
-            exclusions_digest=self._hash_exclusions() if has_digest else None,
+            exclusions_digest=self._hash_exclusions() if state.exclusions else None,
             move_timeout_ms=state.amended_policy.move_timeout_ms if state.amended_policy else None,
         )

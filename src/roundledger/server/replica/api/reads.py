@@ -22,6 +22,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.versions import PROTOCOL_VERSION
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
@@ -61,7 +62,9 @@ class ReadService:
     async def get_run(self, request: Read) -> reads.RunReply:
         await self._applier.prepare_read(request)
         context = self._context
-        return reads.RunReply(self._state.position, context.run.signed_manifest, context.node_urls)
+        return reads.RunReply(
+            self._state.position, context.run.signed_manifest, context.node_urls, PROTOCOL_VERSION
+        )
 
     async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:
         state, voided_passes = self._state, self._voided_passes
