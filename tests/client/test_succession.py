@@ -16,11 +16,15 @@ from roundledger.client.state_directory import (
     find_latest_invitation,
     format_directory_name,
     get_key_path,
+    list_invitations,
     read_key,
 )
 from roundledger.protocol.api.ownership import CLAIM_INVITE
 from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.certificates import Certificate, Finalization
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError, WrongNodeError
@@ -41,6 +45,12 @@ def build_child_run(name, parent_id=OLD_RUN.run_id):
     return sign_manifest(replace(OLD_RUN.manifest, name=name, parent=link), KEYED_RUN.owner_key)
 
 
+def build_unsigned_certificate(run):
+    checkpoint, link = run.manifest.initial_checkpoint, ChainLink(1, bytes(32))
+    finalization = Finalization(1, checkpoint, bytes(32), 1, 1, 1, 1, link, 0, (), ())
+    return Certificate(run.signed_manifest, finalization, ())
+
+
 FIRST, SECOND = build_child_run("first"), build_child_run("second")
 
 
@@ -55,6 +65,7 @@ class Servers:
         self.failures = []
         self.training_runs = []
         self.paused_runs = []
+        self.closings = []
 
     @asynccontextmanager
     async def connect_run(self, urls, owner_key, *, retry_timeout_ms, run_id=None, **options):
@@ -71,6 +82,7 @@ class Servers:
             return "replica-0", Mock(assignment=None, is_convicted=False, handover=handover)
 
         session = Mock(select_replica=select_replica, pause_count=0, min_hedge_ms=1)
+        session.call_replica = AsyncMock(return_value=Mock(closings=self.closings))
         status = SimpleNamespace(
             is_run_complete=run not in self.training_runs,
             waiting_for=Blocker("paused", "") if run in self.paused_runs else None,
@@ -301,6 +313,27 @@ def test_start_finds_a_successor_that_has_taken_over_the_old_urls(servers):
     assert servers.join_run() == FIRST.run_id
 
 
+def test_start_finds_the_successor_of_an_earlier_run_that_was_restored(servers):
+    servers.follow_successor()
+    servers.runs = {URL_A: SECOND}
+    assert servers.join_run() == SECOND.run_id
+
+
+@pytest.mark.parametrize("has_followed", [False, True])
+def test_start_follows_two_restores_at_the_same_urls(servers, has_followed):
+    if has_followed:
+        servers.runs = {URL_A: FIRST}
+        servers.join_run()
+    servers.runs = {URL_A: (grandchild := build_child_run("grandchild", FIRST.run_id))}
+    certificate = build_unsigned_certificate(FIRST)
+    statement = ClosingStatement(
+        certificate=certificate, fully_verified_round=0, reason=ClosingReason.RESTORED
+    )
+    servers.closings = [KEYED_RUN.owner_key.sign(FIRST.run_id, statement)]
+    assert servers.join_run() == grandchild.run_id
+    assert len(list_invitations(servers.directory, INVITATION)) == 2 + has_followed
+
+
 def test_command_starts_again_if_the_plugin_was_replaced_since_its_import(servers, monkeypatch):
     monkeypatch.setattr(volunteer, "has_release_changed", Mock(return_value=True))
     monkeypatch.setattr("sys.stdout", None)  # As after `>&-`.
@@ -355,11 +388,10 @@ def test_key_files_suffice_after_the_old_nodes_have_stopped(servers, content):
     assert path.read_bytes() == original
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="nothing that it holds names the successor's URLs"
-)
-def test_key_from_before_the_hand_over_suffices_after_the_old_nodes_have_stopped(servers):
+def test_key_and_a_url_suffice_after_the_old_nodes_have_stopped(servers):
     del servers.runs[URL_A]
+    urls_path = get_key_path(servers.directory, INVITATION).with_suffix(".urls")
+    node_urls.add_replica_url(urls_path, URL_B)
     assert servers.join_run() == FIRST.run_id
 
 

@@ -22,6 +22,7 @@ from roundledger.client.auditor import ChallengeOutcome
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
 from roundledger.client.invitation import parse_invitation
+from roundledger.client.node_urls import add_replica_url
 from roundledger.client.participant import Departure
 from roundledger.client.state_directory import (
     find_latest_invitation,
@@ -87,6 +88,11 @@ class ParticipantRunner:
         self._is_host = is_host
         self._device = device
         self._is_auditor = invitation.invite.body.is_auditor if is_auditor is None else is_auditor
+
+    def add_url(self, url: str) -> None:
+        """Look at `url` too for the volunteer's run, or for its successor."""
+        latest = find_latest_invitation(self._directory, self._invitation)
+        add_replica_url(get_key_path(self._directory, latest).with_suffix(".urls"), url)
 
     def perform_duties(self, max_audits_per_round: float | None, *, as_json: bool) -> None:
         """Work until SIGINT, SIGTERM, a conviction or the end of the run."""

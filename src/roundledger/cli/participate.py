@@ -18,6 +18,9 @@ StateDirectory = Annotated[
     Path | None,
     typer.Option(help="Holds your key. Default: one per invite in ~/.local/state/roundledger."),
 ]
+Url = Annotated[
+    str | None, typer.Option(help="A replica of the run or its successor, if all have moved.")
+]
 CpuCores = Annotated[
     float,
     typer.Option(min=0.01, max=MAX_CPU_CORES, help="CPU limit; 0.5 is half of one core."),
@@ -44,6 +47,7 @@ def join_run(
         ),
     ] = None,
     state_directory: StateDirectory = None,
+    url: Url = None,
     cpu_cores: CpuCores = DEFAULT_CPU_CORES,
     device: Device = "auto",
     upload_mbit: UploadLimit = None,
@@ -59,6 +63,8 @@ def join_run(
     runner = ParticipantRunner(
         invite, state_directory, limits, device, is_host=True, is_auditor=audit
     )
+    if url:
+        runner.add_url(url)
     runner.perform_duties(max_audits_per_round, as_json=as_json)
 
 
@@ -74,6 +80,7 @@ def audit_run(
         typer.Option("--run", help="With --round, after a hand-over: the start of the run's id."),
     ] = None,
     state_directory: StateDirectory = None,
+    url: Url = None,
     cpu_cores: CpuCores = DEFAULT_CPU_CORES,
     device: Device = "auto",
     upload_mbit: UploadLimit = None,
@@ -94,6 +101,8 @@ def audit_run(
     runner = ParticipantRunner(
         invite, state_directory, limits, device, is_host=False, is_auditor=True
     )
+    if url:
+        runner.add_url(url)
     if round_number is None or host_index is None:
         runner.perform_duties(max_audits_per_round, as_json=as_json)
     else:

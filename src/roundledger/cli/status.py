@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,12 +14,18 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from roundledger.client.invitation import Invitation
     from roundledger.protocol.api.health import Problem
     from roundledger.protocol.api.reads import Status
 
+# An invite is a secret, which an error about a missing directory would print.
+_INVITE_START = re.compile(r"\W*rl[0-9]+_[a-z2-7\s]{32}", re.IGNORECASE)
+
 
 def show_status(
-    source: Annotated[str, typer.Argument(help="A run directory, or the URL of a replica.")],
+    source: Annotated[
+        str, typer.Argument(help="A run directory, an invite, or the URL of a replica.")
+    ],
     owner_key: Annotated[
         str | None, typer.Option(help="With a URL: the owner's public key.")
     ] = None,
@@ -27,12 +34,16 @@ def show_status(
     """Show the run's progress, the health of its nodes and what it is waiting for."""
     import asyncio
 
+    from roundledger.client.invitation import parse_invitation
     from roundledger.client.reader import Reader
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.requests import fetch_best_status
     from roundledger.protocol.encoding import convert_to_json
 
-    if "://" not in source:
+    if _INVITE_START.match(source):
+        invitation = parse_invitation(source)
+        public_key, status = invitation.owner_key, asyncio.run(_fetch_invited_status(invitation))
+    elif "://" not in source:
         directory = RunDirectory(Path(source))
         public_key = directory.read_run().manifest.owner_key
         status = asyncio.run(fetch_best_status(directory))
@@ -43,6 +54,18 @@ def show_status(
         status = query_run(source, owner_key, lambda session, _: Reader(session).fetch_status())
     report = {**convert_to_json(status), "owner_key": public_key}
     print_report(report, *_format_status(status, public_key), as_json=as_json)
+
+
+async def _fetch_invited_status(invitation: Invitation) -> Status:
+    from roundledger.client.connection import connect_run
+
+    async with connect_run(
+        invitation.replica_urls,
+        invitation.owner_key,
+        run_id=invitation.run_id,
+        system_roots=invitation.system_roots,
+    ) as connection:
+        return await connection.fetch_status()
 
 
 def _format_status(status: Status, owner_key: bytes) -> list[str]:

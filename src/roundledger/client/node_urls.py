@@ -14,7 +14,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import wait_for_event
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import select_valid_urls
+from roundledger.network.tls import normalize_url, select_valid_urls
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.storage.local_files import read_record_file, write_record_file
@@ -30,6 +30,12 @@ def read_node_urls(path: Path) -> dict[str, str]:
     with suppress(RoundledgerError):
         return read_record_file(path, _FILE_KIND, dict[str, str])
     return {}
+
+
+def add_replica_url(path: Path, url: str) -> None:
+    """Try `url` first at the next start. The URLs that the run then publishes replace it."""
+    urls = {NodeRole.REPLICA.value: normalize_url(url)}
+    write_record_file(path, _FILE_KIND, read_node_urls(path) | urls)
 
 
 def list_replica_urls(invitation: Invitation, saved_urls: dict[str, str]) -> list[str]:

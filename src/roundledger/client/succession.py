@@ -21,11 +21,15 @@ from roundledger.client.state_directory import (
     save_successor,
 )
 from roundledger.concurrency import run_concurrently
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Status
+from roundledger.protocol.api.related_runs import GET_CLOSINGS
+from roundledger.protocol.closing import verify_closing
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
+from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.protocol.signatures import SigningKey, verify_signature
@@ -200,6 +204,9 @@ class SuccessorWatcher:
             async with _connect_saved_run(self._current, self._state_directory):
                 return
         for parent, child in reversed(list(pairwise((*self._earlier, self._current)))):
+            # The owner may have restored that run, which gives its successor the same URLs.
+            own_urls = await _build_own_handover(parent, self._state_directory)
+            await self._switch_run(parent, own_urls, child)
             is_complete = await self._leave_for_training_run(parent)
             is_unasked = is_complete and parent != self._predecessor
             if is_unasked and (handover := await fetch_handover(parent, self._state_directory)):
@@ -230,7 +237,8 @@ class SuccessorWatcher:
     async def _switch_run(self, parent: Invitation, handover: HandOver, child: Invitation) -> None:
         try:
             key = await _load_key(self._state_directory, self._current)
-            successor = await _claim_invite(parent, key, handover, None)
+            # A later descendant of `parent` may be that of `child` too, and so not replace it.
+            successor = await _claim_invite(parent, key, handover, None, is_direct=parent != child)
         except RoundledgerError:
             return
         if successor.run_id != child.run_id:
@@ -266,8 +274,13 @@ async def _claim_invite(
     key: SigningKey,
     handover: HandOver,
     on_retry: Callable[[Exception], None] | None,
+    *,
+    is_direct: bool = False,
 ) -> Invitation:
-    """Return the unverified invitation to the successor at the URLs of `handover`."""
+    """Return the unverified invitation to the successor at the URLs of `handover`.
+
+    Unless `is_direct`, closed runs may lie between the two.
+    """
     urls, system_roots = handover.replica_urls, handover.system_roots
     async with connect_run(
         urls,
@@ -277,7 +290,10 @@ async def _claim_invite(
         on_retry=on_retry,
     ) as connection:
         run_id, parent = connection.run.run_id, connection.run.manifest.parent
-        if parent is None or parent.run_id != invitation.run_id:
+        is_successor = parent is not None and parent.run_id == invitation.run_id
+        if parent and not (is_successor or is_direct or run_id == invitation.run_id):
+            is_successor = invitation.run_id in await _fetch_closed_ancestry(connection)
+        if not is_successor:
             raise VerificationError(f"run {run_id.hex()} at {urls[0]} is not this run's successor")
         claim = key.sign(run_id, InviteClaim(invitation.invite.body.participant_index))
         _, reply = await connection.session.select_replica(
@@ -290,6 +306,18 @@ async def _claim_invite(
     return replace(
         invitation, replica_urls=urls, run_id=run_id, invite=reply.invite, system_roots=system_roots
     )
+
+
+async def _fetch_closed_ancestry(connection: Connection) -> set[Digest]:
+    """Return the ids of the runs that precede a closed ancestor of the connected run."""
+    run_ids = set[Digest]()
+    for closing in (await connection.session.call_replica(GET_CLOSINGS, Read())).closings:
+        certificate = closing.body.certificate
+        manifest = certificate.manifest.body
+        verify_closing(closing, compute_run_id(manifest), connection.run.manifest.owner_key)
+        run_ids.update(item.run_id for item in certificate.finalization.ancestors)
+        run_ids.update([manifest.parent.run_id] if manifest.parent else [])
+    return run_ids
 
 
 async def _save_with_retries(
