@@ -79,6 +79,7 @@ class ScriptedReplica(LedgerScript):
         self.service.bind(nodes.PROPOSE, self._propose_command)
         self.service.bind(nodes.REPORT_STRIPES, self._record_report)
         self.service.bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
+        self.service.bind(reads.READ_ENTRIES, self._read_entries)
         self.service.bind(reads.GET_ROUND, self._get_round)
         self.service.bind(reads.LIST_ROUNDS, self._list_rounds)
         self.service.bind(reads.GET_CERTIFICATE, self._get_certificate)
@@ -121,6 +122,10 @@ class ScriptedReplica(LedgerScript):
         await self.changes.wait_until(lambda: self.state.log_index > start, request.wait_ms)
         new_entries = tuple(self.encoded_entries[start:])
         return nodes.FollowReply(self.state.position, new_entries, "replica-0", self.leadership_id)
+
+    async def _read_entries(self, request):
+        selected = self.encoded_entries[request.first_index - 1 :][: request.max_count]
+        return reads.EntriesReply(self.state.position, tuple(selected))
 
     async def _get_snapshot(self, _):
         return nodes.SnapshotReply(self.state.position, encode_state(self.state))
@@ -426,3 +431,8 @@ class Cluster:
         payloads, index = self.payloads[request.header.body.update_digest], request.stripe_index
         proof = MerkleTree(list(map(hash_object, payloads))).build_proof(index)
         return nodes.ReexecuteReply(self.state.position, payloads[index], proof.siblings)
+
+
+def select_round_keys(keys):
+    """Omit the archive's copies of the ledger, the certificates and the states."""
+    return [key for key in keys if "/recovery/" not in key]

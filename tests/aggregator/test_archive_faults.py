@@ -9,7 +9,7 @@ from roundledger.concurrency import TaskScope
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.repair import archiver
 from roundledger.server.aggregator.tasks import BackoffError
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated, select_round_keys
 from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.simulation.loop import wait_until
 
@@ -133,7 +133,7 @@ async def test_no_block_is_read_back_and_a_failing_store_is_asked_rarely():
         await asyncio.sleep(30)
     assert 3 <= cluster.get_metric(0, "archive_failures_total") <= 15
     await cluster.wait_until_archived()
-    assert all(key.endswith("index") for key in archive.read_keys)
+    assert all(key.endswith("index") for key in select_round_keys(archive.read_keys))
 
 
 @run_simulated

@@ -21,7 +21,7 @@ from roundledger.server.aggregator.store.archive import (
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.storage.snapshot import write_snapshot
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated, select_round_keys
 from tests.simulation.loop import wait_until
 
 
@@ -174,7 +174,7 @@ async def lose_recent_rounds(round_count):
     await cluster.run_rounds(round_count, is_finalized=True)
     await wait_until(lambda: sum(key.endswith("index") for key in archive.objects) == round_count)
     assert all(cluster.count_local_rounds(index) == round_count for index in cluster.indexes)
-    fail_reads(archive, keys := set(archive.objects))
+    fail_reads(archive, keys := set(select_round_keys(archive.objects)))
     archive.written_keys.clear()
     return cluster, keys
 

@@ -35,6 +35,9 @@ def test_run_continues_once_the_named_rounds_have_left_the_archive():
                 cluster.kill_process(name)
             for key in list(archive.objects):
                 prefix = key.rpartition("/")[0]
+                if "/recovery/" in key:
+                    del archive.objects[key]
+                    continue
                 is_final = int(prefix.rpartition("/")[2]) <= cluster.observer.state.final_round
                 if f"{prefix}/" in messages or not is_final:
                     del archive.objects[key]

@@ -1,6 +1,7 @@
 """A short disk frees its backups, whatever has happened to some of them."""
 
 import asyncio
+import re
 from random import Random
 
 import pytest
@@ -83,7 +84,10 @@ async def test_a_lasting_disk_error_blocks_no_later_eviction(method_name, suffix
 async def test_blocks_that_the_archive_keeps_refusing_block_no_later_eviction():
     cluster = await archive_rounds(6)
     fail_calls(
-        cluster.archive, "read_object", lambda key: int(key.split("/")[2]) <= 4, ThrottledError
+        cluster.archive,
+        "read_object",
+        lambda key: re.search("/000000000[1-4]/", key),
+        ThrottledError,
     )
     add_advisory(cluster, 6)
     fill_disk(cluster)

@@ -12,7 +12,7 @@ from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.takedowns import RemovedChunks, RoundReaders
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated, select_round_keys
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.simulation.loop import wait_until
 
@@ -25,14 +25,19 @@ async def archive_fake(host_index=0, **settings):
     return cluster
 
 
+def get_round_objects(cluster):
+    objects = cluster.archive.objects
+    return {key: objects[key] for key in select_round_keys(objects)}
+
+
 async def check_recovery(cluster):
-    expected = dict(cluster.archive.objects)
+    expected = get_round_objects(cluster)
     cluster.archive.objects.clear()
     await asyncio.sleep(60)
     for index in cluster.nodes:
         await cluster.check_updates(index, 1)
         assert not cluster.list_problems(index)
-    assert cluster.archive.objects == expected
+    assert get_round_objects(cluster) == expected
 
 
 def get_history(cluster, index):

@@ -4,11 +4,11 @@ import pytest
 
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated, select_round_keys
 
 
 def list_block_keys(keys):
-    return [key for key in keys if key.rpartition("/")[2].isdigit()]
+    return [key for key in select_round_keys(keys) if key.rpartition("/")[2].isdigit()]
 
 
 @pytest.mark.parametrize(("parameter_count", "suffix"), [(254, ".compacted"), (4000, ".uploads")])
@@ -37,7 +37,7 @@ async def test_each_round_is_archived_once_and_stays_readable():
     archive.read_keys.clear()
     cluster.start_node(1)
     await cluster.wait_until_archived()
-    assert not archive.read_keys
+    assert not select_round_keys(archive.read_keys)
     assert len(list_block_keys(archive.written_keys)) == len(list_block_keys(archive.objects)) == 5
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)

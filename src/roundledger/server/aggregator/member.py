@@ -32,6 +32,7 @@ from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
 from roundledger.server.aggregator.repair.pruner import Pruner
+from roundledger.server.aggregator.repair.recovery_copies import LedgerCopier, StateCopier
 from roundledger.server.aggregator.repair.scrubber import Scrubber
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.serve.downloads import DownloadHandler
@@ -39,6 +40,7 @@ from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
+from roundledger.server.aggregator.store.recovery_archive import RecoveryObjects
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -81,6 +83,7 @@ class SharedComponents:
     archive_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
+    state_copy_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_MEASUREMENTS)
@@ -180,6 +183,17 @@ class GroupMember:
                 )
                 evictor = BackupEvictor(store, context.problems, self._removed_data.forget_round)
                 tasks.create_task(evictor.run())
+                objects = RecoveryObjects(archive.client, context.run.run_id)
+                lock = self._shared.state_copy_lock
+                tasks.create_task(
+                    StateCopier(store, states, objects, self.peers, pacer, lock).run()
+                )
+                if self.stripe.index == 0:
+                    rank = self.peers.get_rank(0)
+                    copier = LedgerCopier(
+                        store.ledger, objects, self.stripe.settings, rank, context.problems
+                    )
+                    tasks.create_task(copier.run())
             if remote := store.remote_backups:
                 tasks.create_task(BackupUploader(store, remote, self._shared.pacer).run())
             if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):

@@ -54,6 +54,10 @@ from roundledger.storage.disk import StorageError
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
+# The same for a non-final delta or struck update, besides its upload at this rate. Some stores
+# allow one write per key and second, and a versioned bucket keeps every duplicate.
+EARLY_DELAY_MS = 2_000
+MIN_UPLOAD_BYTES_PER_MS = 10_000
 POLL_INTERVAL_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
@@ -100,6 +104,8 @@ class Archiver:
         self._copies: dict[int, _RoundCopy] = {}
         # The round number and digest of each non-final delta or struck update that was copied.
         self._early_copies: set[tuple[int, Digest]] = set()
+        # The same for the others that this disk holds, with the time since which it does.
+        self._early_times: dict[tuple[int, Digest], int] = {}
         settings = store.stripe.settings
         self._early_retries: RetrySchedule[tuple[int, Digest]] = RetrySchedule(settings)
         self._upload_retries: RetrySchedule[int] = RetrySchedule(settings)
@@ -111,7 +117,9 @@ class Archiver:
         changes, retry_ms = self._store.changes, self._store.stripe.settings.retry_interval_ms
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(changes.run_reconciler(self._age_copies, retry_ms))
-            tasks.create_task(changes.run_reconciler(self._copy_open_rounds, retry_ms))
+            tasks.create_task(
+                changes.run_reconciler(self._copy_open_rounds, retry_ms, POLL_INTERVAL_MS)
+            )
             tasks.create_task(
                 changes.run_reconciler(self._upload_rounds, retry_ms, POLL_INTERVAL_MS)
             )
@@ -142,8 +150,17 @@ class Archiver:
             await self._archive.client.ensure_object(self._archive.format_key(number, name), data)
             self._early_copies.add(part)
 
-        held = (part for part in deltas + struck if store.rounds.holds(*part))
-        parts = [part for part in held if part not in self._early_copies]
+        now_ms, upload_ms = get_monotonic_ms(), store.stripe.delta_bytes // MIN_UPLOAD_BYTES_PER_MS
+        self._early_times = {
+            part: self._early_times.get(part, now_ms)
+            for part in deltas + struck
+            if part not in self._early_copies and store.rounds.holds(*part)
+        }
+        parts = [
+            part
+            for part, start_ms in self._early_times.items()
+            if now_ms - start_ms >= self._peers.get_rank(part[0]) * (EARLY_DELAY_MS + upload_ms)
+        ]
         await self._early_retries.attempt_all(parts, copy_part)
 
     def _list_due_rounds(self) -> list[int]:

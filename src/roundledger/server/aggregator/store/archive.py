@@ -4,14 +4,17 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from random import Random
 from typing import NamedTuple, Protocol, TypeVar
 
 from roundledger.concurrency import compute_by_size, get_monotonic_ms
 from roundledger.protocol.digests import DIGEST_BYTES, hash_object
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.tasks import BackoffError
 from roundledger.server.node import NodeContext
+from roundledger.server.problems import ProblemRegistry
 
 ValueT = TypeVar("ValueT")
 
@@ -72,7 +75,7 @@ async def summarize_object(data: bytes) -> ObjectSummary:
     return ObjectSummary(digest, len(data), data[-TAIL_BYTES:])
 
 
-def encode_checked(record: Record) -> bytes:
+def encode_checked(record: object) -> bytes:
     """Return an object that carries its own digest, because nothing else names it."""
     data = encode(record)
     return hash_object(data) + data
@@ -104,13 +107,25 @@ class Archive(Protocol):
         """Return the keys that start with `prefix`, in ascending order."""
 
 
+class OfflineContext(NamedTuple):
+    """The part of a `NodeContext` that a command needs to use the archive."""
+
+    run: Run
+    random: Random
+    problems: ProblemRegistry
+    node_index: int = -1
+
+
 class ArchiveClient:
     """An `Archive` that retries, backs off, and tells a lost object from an outage."""
 
-    def __init__(self, context: NodeContext, archive: Archive, name: str = "archive") -> None:
+    def __init__(
+        self, context: NodeContext | OfflineContext, archive: Archive, name: str = "archive"
+    ) -> None:
         """`name` is that of the bucket's table in node.toml."""
         self.name = name
-        self._context = context
+        self._random = context.random
+        self._problems = context.problems
         self._archive = archive
         # Both by kind of request, because a full or read-only store still answers reads.
         self._failure_counts: Counter[str] = Counter()
@@ -198,13 +213,16 @@ class ArchiveClient:
 
     async def delete_object(self, key: str) -> None:
         """Versions that stay are only reported, because they must not keep a disk full."""
-        problems = self._context.problems
+        problems = self._problems
         try:
             await self._send_request(_DELETE, lambda: self._archive.delete_object(key))
             problems.clear_problem("archive_keeps_versions", subject=self.name)
         except VersionsKeptError as error:
             problems.report_problem("archive_keeps_versions", str(error), subject=self.name)
         self._clear_failures(key)
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        return await self._send_request(_READ, lambda: self._archive.list_keys(prefix))
 
     async def _record_refusal(self, key: str, error: UnavailableError) -> None:
         """Report an object that is unavailable by itself. It must not delay the others."""
@@ -215,12 +233,12 @@ class ArchiveClient:
         if is_cold or await self._probe_store():
             code = "archive_cold" if is_cold else "archive_unavailable"
             self._refused_keys[code] = key
-            self._context.problems.report_problem(code, str(error), subject=self.name)
+            self._problems.report_problem(code, str(error), subject=self.name)
 
     def _clear_refusal(self, key: str) -> None:
         for code in [code for code, refused in self._refused_keys.items() if refused == key]:
             del self._refused_keys[code]
-            self._context.problems.clear_problem(code, subject=self.name)
+            self._problems.clear_problem(code, subject=self.name)
 
     def _clear_failures(self, key: str) -> None:
         self._unreadable_since_ms.pop(key, None)
@@ -263,7 +281,7 @@ class ArchiveClient:
 
     async def _probe_store(self) -> bool:
         """Return whether the store serves data. Its metadata can outlive its data servers."""
-        key, data = self._probe_key, self._context.random.randbytes(TAIL_BYTES)
+        key, data = self._probe_key, self._random.randbytes(TAIL_BYTES)
         async with self._probe_lock:
             start_ms = get_monotonic_ms()
             with suppress(UnavailableError):
@@ -332,17 +350,17 @@ class ArchiveClient:
 
     def _record_success(self, kind: str) -> None:
         self._failure_counts[kind] = self._retry_ms[kind] = 0
-        self._context.problems.clear_problem("archive_unavailable", subject=f"{self.name} {kind}")
+        self._problems.clear_problem("archive_unavailable", subject=f"{self.name} {kind}")
 
     def _start_backoff(self, kind: str, error: UnavailableError, duration_ms: int = 0) -> None:
         backoff_ms = min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << min(self._failure_counts[kind], 16))
-        jitter_ms = self._context.random.randrange(backoff_ms // 2)
+        jitter_ms = self._random.randrange(backoff_ms // 2)
         self._retry_ms[kind] = get_monotonic_ms() + backoff_ms - jitter_ms
         self._failure_counts[kind] += 1
         if duration_ms >= REPORTED_FAILURE_DURATION_MS:
             self._failure_counts[kind] = max(self._failure_counts[kind], OUTAGE_FAILURE_COUNT)
         if self._failure_counts[kind] >= REPORTED_FAILURE_COUNT:
-            self._context.problems.report_problem(
+            self._problems.report_problem(
                 "archive_unavailable",
                 f"each {kind} in the {self.name} is retried, because {error}",
                 subject=f"{self.name} {kind}",
