@@ -11,32 +11,37 @@ export function verifyCertificate(bytes, ownerKey) {
 export function verifyDecodedCertificate([signedManifest, finalization, cosignatures], ownerKey) {
   const run = verifyManifest(signedManifest, ownerKey);
   const [roundNumber, checkpoint, contributionRoot, contributionCount] = finalization;
-  const { 5: lineageCount, 7: [logIndex, chainDigest], 9: advisories, 10: orders } = finalization;
+  const { 5: lineageCount, 7: [logIndex, chainDigest], 9: advisories, 10: notices } = finalization;
+  const { orders = [], ancestors: statuses = [] } = Array.isArray(notices) ? { orders: notices } : notices;
   const isWithdrawal = (order) => verifySigned(run.id, "order", order, ownerKey)[1][0] === "withdraw";
   const keyReplacements = orders.filter((order) => !isWithdrawal(order));
   const noticeCount = advisories.length + orders.length - keyReplacements.length;
+  verifyCosigned(run, "finalization", [finalization, cosignatures], keyReplacements);
+  return {
+    run, roundNumber, checkpoint, contributionRoot, contributionCount,
+    lineageCount, logIndex, chainDigest, keyReplacements, noticeCount, statuses,
+  };
+}
 
+export function verifyCosigned(run, domain, [body, cosignatures], keyReplacements) {
   const replicaKeys = replaceKeys(run, keyReplacements);
   const signers = new Set();
   for (const [replicaIndex, signature] of cosignatures) {
     const key = replicaKeys.get(replicaIndex);
     ensure(key, "a cosignature has an unknown replica_index");
     ensure(!signers.has(toHex(key)), `the key of replica ${replicaIndex} cosigned twice`);
-    verifySigned(run.id, "finalization", [finalization, signature], key);
+    verifySigned(run.id, domain, [body, signature], key);
     signers.add(toHex(key));
   }
   const quorum = Math.floor(replicaKeys.size / 2) + 1;
   ensure(signers.size >= quorum, `expected ${quorum} cosignatures, found ${signers.size}`);
-  return {
-    run, roundNumber, checkpoint, contributionRoot, contributionCount,
-    lineageCount, logIndex, chainDigest, keyReplacements, noticeCount,
-  };
 }
 
-function verifyManifest(signedManifest, ownerKey) {
+/** Without `ownerKey`, the caller must authenticate the run id. */
+export function verifyManifest(signedManifest, ownerKey = signedManifest[0][2]) {
   const [manifest] = signedManifest;
   const [version, , manifestOwnerKey, , initialCheckpoint, , replicaKeys, beaconCommitment] = manifest;
-  ensure(version === 1 || version === 2, "the manifest's format_version is not 1 or 2");
+  ensure([1, 2, 3].includes(version), "the manifest's format_version is not 1, 2 or 3");
   ensure(isEqual(manifestOwnerKey, ownerKey), "the manifest has another owner_key");
   const id = hashValues("run", manifest);
   verifySigned(id, "manifest", signedManifest, ownerKey);

@@ -97,6 +97,10 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
         auditsByDigest.forEach(({ auditorIndexes }) => auditorIndexes.delete(index));
       }
     },
+    // A related run's verdict convicts at one of these three, which only `periods` tells.
+    report: (_, logIndex) => convictParticipants([], logIndex),
+    closing: (_, logIndex) => convictParticipants([], logIndex),
+    enroll: (_, logIndex) => convictParticipants([], logIndex),
     passes([passes]) {
       for (const [[auditorIndex, , digest]] of passes) getAudits(digest).auditorIndexes.add(auditorIndex);
     },

@@ -1,6 +1,7 @@
 // "Hash chain", "Signatures" and "Rejected commands" of docs/formats.md.
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
+import { verifyCosigned, verifyManifest } from "./certificate.js";
 import { decode, decodeRecordFile, ensure, hashBytes, isEqual, toHex, verifySigned } from "./primitives.js";
 
 export function readEntries(exportDirectory, entryCount) {
@@ -81,6 +82,13 @@ export function verifySignatures(run, commands) {
       lastSequenceNumber = sequenceNumber;
     },
     revision: (number) => ensure([1, 2].includes(number), `revision ${number} of the rules is unknown`),
+    report({ manifest, notice }) {
+      verifyCosigned(verifyManifest(manifest), "verdict-notice", notice, notice[0].key_replacements ?? []);
+    },
+    closing(closing) {
+      const closedRun = verifyManifest(closing[0].certificate[0]);
+      verifySigned(closedRun.id, "closing", closing, closedRun.ownerKey);
+    },
     beacon(value) {
       if (isEqual(hashBytes("beacon", value), beaconValue)) beaconValue = value;
     },

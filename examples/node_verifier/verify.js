@@ -44,15 +44,26 @@ if (!/^[0-9a-f]{64}$/i.test(ownerKeyText.trim())) {
 }
 try {
   const ownerKey = Buffer.from(ownerKeyText.trim(), "hex");
-  const { run, roundNumber, checkpoint, noticeCount, ancestors = [] } = statSync(path).isDirectory()
+  const { run, roundNumber, checkpoint, noticeCount, statuses, ancestors = [] } = statSync(path).isDirectory()
     ? verifyExport(path, ownerKey)
     : verifyCertificate(readFileSync(path), ownerKey);
   console.log(`run: ${toHex(run.id)}`);
   console.log(`final round: ${roundNumber}`);
   console.log(`checkpoint digest: ${toHex(hashCheckpoint(checkpoint))}`);
-  const { parent } = ancestors.at(-1)?.run ?? run;
+  // By ancestor, nearest first: the counts of its stored certificate and of each logged status.
+  const counts = ancestors.map((item) => item.noticeCount);
+  [statuses, ...ancestors.map((item) => item.statuses)].forEach((list, depth) =>
+    list.forEach(({ advisories = [], withdrawals = [] }, offset) => {
+      counts[depth + offset] = Math.max(counts[depth + offset] ?? 0, advisories.length + withdrawals.length);
+    }),
+  );
+  let { parent } = ancestors.at(-1)?.run ?? run;
+  for (const status of statuses.slice(ancestors.length)) {
+    if (!status.is_closed) break;
+    ({ parent } = status);
+  }
   if (parent) console.log(`not checked: ancestor run ${toHex(parent[0])}`);
-  const totalCount = ancestors.reduce((count, item) => count + item.noticeCount, noticeCount);
+  const totalCount = counts.reduce((sum, count) => sum + count, noticeCount);
   if (totalCount > 0) {
     console.log(`advisories and withdrawals: ${totalCount}`);
     process.exit(3);
