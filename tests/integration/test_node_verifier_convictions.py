@@ -12,6 +12,7 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.verify.export_convictions import build_conviction_list, write_convictions
 from tests.compatibility.generate_version2_ledgers import RandomScript
 from tests.integration.test_node_verifier import run_node
+from tests.replica.test_related_runs import export_successor
 
 __all__ = ["run_node"]  # A fixture.
 
@@ -82,3 +83,9 @@ def compare_final_headers(run_node, tmp_path, script):
         for final_round in script.final_rounds
         for item in final_round.contributions
     ], result.stderr
+
+
+def test_export_carries_the_withdrawal_of_a_retired_parent(run_node, tmp_path):
+    result = run_node("verify.js", tmp_path, export_successor(tmp_path).hex())
+    assert result.returncode == 3, result.stderr
+    assert "withdrawals: 1" in result.stdout and "not checked" not in result.stdout

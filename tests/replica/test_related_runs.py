@@ -58,7 +58,8 @@ def create_parent():
     return create_cluster(policy_type=PolicyV2, last_round=1, start_host_count=2)
 
 
-def test_verdicts_and_withdrawals_cross_despite_failed_leaders(tmp_path):
+def export_successor(export_path):
+    """Return the owner's key. The parent has a withdrawal, is retired and has stopped."""
     parent = create_parent()
 
     async def run_scenario():
@@ -83,10 +84,14 @@ def test_verdicts_and_withdrawals_cross_despite_failed_leaders(tmp_path):
         ancestry = await fetch_ancestry(successor.run.manifest, AncestorSources(), logged=[status])
         assert status.withdrawals == (withdrawal,)
         assert ancestry.has_advisory and not ancestry.unchecked
-        await export_run(successor.create_session("reader"), successor.run, tmp_path / "export")
+        await export_run(successor.create_session("reader"), successor.run, export_path)
 
     parent.loop.run(run_scenario())
-    report = replay_export(tmp_path / "export", parent.run.manifest.owner_key)
+    return parent.run.manifest.owner_key
+
+
+def test_verdicts_and_withdrawals_cross_despite_failed_leaders(tmp_path):
+    report = replay_export(tmp_path, export_successor(tmp_path))
     assert report.ancestry.has_advisory and not report.ancestry.unchecked
 
 

@@ -19,7 +19,6 @@ from roundledger.verify.fetch import (
     FetchedCheckpoint,
     Selection,
     _check_ancestry,
-    fetch_checkpoint,
 )
 from roundledger.verify.findings import _describe_certificate
 from roundledger.verify.model_card import describe_ancestry
@@ -100,16 +99,8 @@ def test_parent_without_the_continued_round_is_a_fork(finished_run, build_child)
         query_ancestry(finished_run, SimpleNamespace(manifest=manifest), ["parent.invalid"])
 
 
-def test_fetch_refuses_an_advisory_or_withdrawal_of_the_parent(finished_run, build_child, tmp_path):
+def test_fetch_refuses_a_withdrawal_of_the_parent(finished_run, build_child):
     child = build_child(FAKE_ROUND, derive_key("owner"), parent_urls=("parent.invalid",))
-    for selection, expected in [
-        (Selection(), "has an advisory"),
-        (Selection(fully_verified=True), "nobody re-executed"),
-    ]:
-        with pytest.raises(CheckpointRefusedError, match=expected):
-            finished_run.query_cluster(
-                lambda session, _, item: fetch_checkpoint(session, child, tmp_path, item), selection
-            )
     (parent,) = query_ancestry(finished_run, child).certificates
     _check_ancestry(Ancestry((parent,)), Selection(allow_advisory=True))
     order = Signed(Order(1, Withdraw(1, None, "reason", None, None)), b"")

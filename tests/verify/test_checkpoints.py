@@ -32,6 +32,7 @@ from roundledger.verify.generation import generate_text
 from roundledger.verify.model_card import describe_audits, describe_withdrawal, format_model_card
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
 from tests.referee.scenarios import ManualAuditor
+from tests.simulation.cluster import SimulatedCluster
 from tests.support.commands import run_command
 from tests.support.interruptions import interrupt_rename
 from tests.support.mutation import flip_bit
@@ -138,9 +139,19 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
         child_run = sign_manifest(
             replace(cluster.run.manifest, parent=parent.link), cluster.keyed_run.owner_key
         )
+        child = SimulatedCluster(
+            cluster.loop, dataclasses.replace(cluster.keyed_run, run=child_run)
+        )
+        child.start_nodes()
+        for index in range(child_run.manifest.policy.start_host_count):
+            child.start_participant(index)
+        await child.wait_for_state(lambda state: state.final_round)
         with pytest.raises(CheckpointRefusedError, match="continues from a checkpoint with 2 "):
             await fetch_checkpoint(
-                session, child_run, tmp_path / "refused", Selection(fully_verified=True)
+                child.create_session("user"),
+                child_run,
+                tmp_path / "refused",
+                Selection(fully_verified=True),
             )
 
     cluster.loop.run(play_scenario())

@@ -22,7 +22,7 @@ from roundledger.verify.checkpoint_directory import verify_companion_files
 from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export import export_run
-from roundledger.verify.fetch import Selection, fetch_checkpoint
+from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.model_card import format_model_card
 from roundledger.verify.proof_files import EquivocationEvidence, write_proof_file
 from roundledger.verify.replay import replay_export
@@ -116,10 +116,23 @@ def successor(finished_run, tmp_path_factory):
 
 
 def answer_for_ancestors(monkeypatch, *certificates):
-    async def fetch_parent(manifest, link, sources):
+    async def fetch_parent(link, *_):
         return next((item for item in certificates if item.run.run_id == link.run_id), None)
 
     monkeypatch.setattr("roundledger.verify.ancestry._fetch_parent", fetch_parent)
+
+
+@pytest.mark.parametrize(
+    ("selection", "expected"),
+    [(Selection(), "has an advisory"), (Selection(fully_verified=True), "nobody re-executed")],
+)
+def test_fetch_refuses_an_advisory_of_the_parent(
+    successor, tmp_path, monkeypatch, selection, expected
+):
+    child, parent = successor
+    answer_for_ancestors(monkeypatch, parent)
+    with pytest.raises(CheckpointRefusedError, match=expected):
+        child.query_cluster(fetch_checkpoint, tmp_path, selection)
 
 
 def test_live_grandparent_is_asked_beyond_a_silent_parent(finished_run, successor, monkeypatch):

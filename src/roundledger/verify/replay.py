@@ -24,6 +24,7 @@ from roundledger.ledger.certification import (
     list_voiding_convictions,
     list_withdrawals,
 )
+from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Finalization
@@ -196,12 +197,13 @@ def _run_replay(
         if reexecute:
             raise ReexecutionMismatchError(replay.recomputation.mismatches)
     advisories, withdrawals = list(state.advisories), list(list_withdrawals(state))
-    ancestry = directory.read_ancestry()
+    ancestry = directory.read_ancestry().add_logged(list_ancestor_statuses(state))
     if fetched:
         # It can be newer than the export.
         advisories += fetched.get_certificate().finalization.advisories
         withdrawals += fetched.get_certificate().finalization.withdrawals
         ancestry = ancestry.select_newer(fetched.ancestry)
+        ancestry = ancestry.add_logged(fetched.get_certificate().finalization.ancestors)
     report = ReplayReport(
         run_id=state.run_id,
         owner_key=state.manifest.owner_key,
