@@ -38,9 +38,11 @@ async def start_audited_run(
     *,
     get_behaviors: Callable[[int], tuple[AnyBehavior, ...]] = lambda _: (),
     audits_per_round: float | None = None,
+    lean_rate: float = 0,
 ) -> AsyncIterator[tuple[LocalRun, Fleet, list[ParticipantSpec]]]:
     """Start `start_host_count` hosts in a temporary directory, which `TMPDIR` selects.
 
+    The first `lean_rate` of the hosts are lean clients, which ignore their behaviours.
     Yield the run, the fleet of its auditors and the specifications of its hosts.
     """
     host_count = settings.rounds.start_host_count
@@ -49,7 +51,9 @@ async def start_audited_run(
         owner = create_run(Path(directory) / "run", settings, text=load_default_text())
         compile_kernels([owner.run.manifest.recipe.update_codec])
         host_specs = [
-            ParticipantSpec(invitation, get_behaviors(index))
+            ParticipantSpec(
+                invitation, get_behaviors(index), is_lean=index < lean_rate * host_count
+            )
             for index, invitation in enumerate(owner.create_invitations(host_count))
         ]
         auditor_invitations = owner.create_invitations(

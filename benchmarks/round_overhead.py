@@ -120,6 +120,7 @@ async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, Ledger
         options.client_processes,
         recorder.record_event,
         (WeightsLoaded, RequestFailed),
+        lean_rate=options.lean_rate,
     ) as (local_run, auditor_fleet, _):
         node_pids, observer = local_run.cluster.get_pids(), local_run.observer
         pids = {"host": local_run.fleet.get_pids(), "auditor": auditor_fleet.get_pids()} | {
@@ -148,6 +149,7 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
         "hosts": options.hosts,
         "rounds": options.rounds,
         "tls": options.tls,
+        "lean_rate": options.lean_rate,
         "client_processes": options.client_processes,
         "cpu_seconds_per_round": {role: round(value, 3) for role, value in cpu_per_round.items()},
         "server_cpu_seconds_per_round": round(sum(cpu_per_round[role] for role in NodeRole), 3),
@@ -178,6 +180,12 @@ def main() -> None:
     parser.add_argument("--parameters", type=int, default=100_000, help="size of the model")
     parser.add_argument(
         "--rounds", type=int, help="number of measured rounds (default: 20, fewer in large runs)"
+    )
+    parser.add_argument(
+        "--lean-rate",
+        type=float,
+        default=0,
+        help="share of the hosts that are lean clients; keep 0 to compare with another system",
     )
     parser.add_argument("--tls", action="store_true", help="use TLS on every connection")
     parser.add_argument(

@@ -25,6 +25,7 @@ def run_loadtest(
     ] = None,
     replicas: Annotated[int | None, typer.Option(help="Overrides replica_count.")] = None,
     seed: Annotated[int | None, typer.Option(help="Overrides the scenario's seed.")] = None,
+    lean_rate: Annotated[float | None, typer.Option(help="Overrides lean_rate.")] = None,
     machines: MachinesOption = None,
     create_only: Annotated[
         bool, typer.Option("--create-only", help="Create the run, to deploy its nodes yourself.")
@@ -45,7 +46,11 @@ def run_loadtest(
     if attach and (create_only or directory is None):
         raise ConfigurationError("--attach needs --directory and excludes --create-only")
     scenario = read_scenario(
-        scenario_file, replica_count=replicas, seed=seed, machines=machines or None
+        scenario_file,
+        replica_count=replicas,
+        seed=seed,
+        machines=machines or None,
+        lean_rate=lean_rate,
     )
     text_file = None if attach else scenario.run.training.text_file
     text = read_text_files(scenario_file.parent, text_file) if text_file else None

@@ -93,7 +93,7 @@ class Fleet:
         process_count: int,
         on_event: Callable[[FleetEvent], None],
         settings: FleetSettings | None = None,
-        worker_command: Sequence[str] = ("roundledger.harness.fleet_worker",),
+        worker_command: Sequence[str] = ("roundledger.harness.lean.worker",),
     ) -> None:
         self._worker_command = worker_command
         self._setup = WorkerSetup(run.signed_manifest, node_urls, settings or FleetSettings())

@@ -47,6 +47,8 @@ class ParticipantSpec(Struct, frozen=True):
     # For the participant's HTTP transport in a fleet. None: no limit.
     upload_bytes_per_second: float | None = None
     download_bytes_per_second: float | None = None
+    # In a fleet, a `LeanParticipant` runs it. That ignores behaviours and limits.
+    is_lean: bool = False
 
     @property
     def participant_index(self) -> ParticipantIndex:

@@ -181,7 +181,7 @@ class HttpTransport:
         request: Any,
         reply_type: type[ReplyT],
     ) -> ReplyT:
-        method, target, headers, body = _build_request(route, request)
+        method, target, headers, body = build_request(route, request)
         if self.run_id:
             headers[RUN_HEADER] = self.run_id.hex()
         if self.credential and method == "POST":
@@ -247,7 +247,7 @@ def _create_limit(bytes_per_second: float | None) -> BandwidthLimit | None:
     return None if bytes_per_second is None else BandwidthLimit(bytes_per_second)
 
 
-def _build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes | None]:
+def build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes | None]:
     """Return the method, target, headers and body."""
     headers = {"Accept": MESSAGEPACK_TYPE, VERSION_HEADER: str(PROTOCOL_VERSION)}
     if route.method == "POST":

@@ -18,7 +18,9 @@ from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import BehaviorContext
 from roundledger.harness.fleet_messages import Action, WorkerCommand, WorkerSetup
-from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
+from roundledger.harness.fleet_worker import serve_fleet
+from roundledger.harness.lean.participant import LeanParticipant
+from roundledger.harness.lean.worker import LeanFleetWorker
 from roundledger.harness.loadtest.plan import ParticipantPlan, read_plan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport
 from roundledger.harness.loadtest.scenario import ParticipantGroup
@@ -63,7 +65,7 @@ class _LoadParticipant(ScriptedParticipant):
             self._schedule_restart()
 
 
-class _LoadWorker(FleetWorker):
+class _LoadWorker(LeanFleetWorker):
     def __init__(
         self, directory: Path, setup: WorkerSetup, writer: asyncio.StreamWriter, scope: TaskScope
     ) -> None:
@@ -98,6 +100,20 @@ class _LoadWorker(FleetWorker):
             partial(self._record_event, index),
             state,
             partial(self._schedule_restart, spec, state.plan.group.restart_seconds),
+        )
+
+    def create_lean_participant(
+        self, spec: ParticipantSpec, transport: Transport
+    ) -> LeanParticipant:
+        index = spec.participant_index
+        name = f"participant-{index}.{next(self._start_numbers)}"
+        return LeanParticipant(
+            spec,
+            self._resources,
+            RecordingTransport(transport, self._log, name, index),
+            self._plan.create_random(name),
+            partial(self._record_event, index),
+            ParticipantPlan(self._plan, index),
         )
 
     def _schedule_restart(self, spec: ParticipantSpec, delay_seconds: float) -> None:

@@ -19,6 +19,7 @@ from roundledger.training.codecs import create_codec
 
 PLAN_FILE = "plan.bin"
 DUE_ROUND_FRACTION = 0.85
+CACHED_ROUND_COUNT = 3
 # A straggler's time is Pareto-distributed from a third of a round on; a fifth miss the deadline.
 MIN_STRAGGLER_ROUND_FRACTION = 1 / 3
 STRAGGLER_TAIL_INDEX = 1.5
@@ -79,8 +80,19 @@ class ParticipantPlan:
         self._spread = self.group.compute_spread / math.sqrt(2)
         slowness = plan.create_random("host", self._ordinal).lognormvariate(0, self._spread)
         self._median_seconds = plan.scenario.get_compute_seconds(self.group) * slowness
+        # The latest ones, by round number. Seeding a generator costs as much as a signature.
+        self._round_plans: dict[int, RoundPlan] = {}
 
     def draw_round(self, round_number: int) -> RoundPlan:
+        if round_number not in self._round_plans:
+            self._round_plans.pop(round_number - CACHED_ROUND_COUNT, None)
+            self._round_plans[round_number] = self._draw_round(round_number)
+        return self._round_plans[round_number]
+
+    def is_offline(self, round_number: int) -> bool:
+        return self.draw_round(round_number).is_offline
+
+    def _draw_round(self, round_number: int) -> RoundPlan:
         group, random = self.group, self._plan.create_random("slot", self._ordinal, round_number)
         seconds = self._median_seconds * random.lognormvariate(0, self._spread)
         if random.random() < group.straggler_rate:

@@ -17,6 +17,7 @@ from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker import check_history
 from roundledger.harness.fleet import Fleet, choose_process_count
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
+from roundledger.harness.lean.participant import check_program
 from roundledger.harness.loadtest import history, participant_process
 from roundledger.harness.loadtest.director import Director, check_targets
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, write_records
@@ -41,6 +42,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.rpc import Transport
+from roundledger.training.registry import load_program
 from roundledger.training.warmup import compile_kernels
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import ExportDirectory
@@ -87,6 +89,8 @@ def run_scenario(
         check_targets(scenario, [node.name for node in placement.nodes])
         owner = create_scenario_run(scenario, directory, text)
         node_faults = NodeFaults(directory, scenario)
+    if scenario.lean_rate:
+        check_program(load_program(owner.run.manifest.recipe))
     compile_kernels([owner.run.manifest.recipe.update_codec])
     observed = uvloop.run(_run_load(scenario, owner, node_faults, reader_cores, report_progress))
     report_progress("checking the history")
@@ -289,9 +293,12 @@ def _invite_groups(scenario: Scenario, owner: Owner) -> dict[str, list[Participa
                 group.build_settings(),
                 upload_bytes_per_second=group.upload_bytes_per_second,
                 download_bytes_per_second=group.download_bytes_per_second,
+                is_lean=offset < scenario.count_lean_clients(group),
             )
-            for invitation in owner.create_invitations(
-                group.count, is_host=group.is_host, is_auditor=group.is_auditor
+            for offset, invitation in enumerate(
+                owner.create_invitations(
+                    group.count, is_host=group.is_host, is_auditor=group.is_auditor
+                )
             )
             for _ in range(1 + group.clone_count)
         ]

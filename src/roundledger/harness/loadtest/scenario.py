@@ -77,6 +77,23 @@ class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
     def is_auditor(self) -> bool:
         return self.role != "host"
 
+    @property
+    def needs_real_clients(self) -> bool:
+        """Lean clients have only a speed and absences."""
+        return bool(
+            self.behaviors
+            or self.leave_round
+            or self.kill_rate
+            or self.retry_count
+            or self.clone_count
+            or self.lost_reply_rate
+            or self.round_trip_seconds
+            or self.upload_bytes_per_second
+            or self.download_bytes_per_second
+            or self.audits_per_round
+            or self.audit_concurrency > 1
+        )
+
     def build_settings(self) -> ParticipantSettings:
         limit = self.audits_per_round
         return ParticipantSettings(
@@ -202,6 +219,8 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
     referee_compute_seconds: Delay | None = None
     # Each direction of every machine's link, or one value per machine. The last one repeats.
     server_bytes_per_second: Bandwidth | tuple[Bandwidth, ...] = ()
+    # The share of each group that lean clients run, unless it needs real ones or a fault names it.
+    lean_rate: Rate = 0
 
     def __post_init__(self) -> None:
         if self.run.rounds.last_round is None:
@@ -230,6 +249,10 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
             return min(self.get_compute_seconds(item) for item in self.participants if item.is_host)
         return self.referee_compute_seconds
 
+    def count_lean_clients(self, group: ParticipantGroup) -> int:
+        is_target = any(group.name in fault.targets for fault in self.faults)
+        return 0 if is_target or group.needs_real_clients else int(self.lean_rate * group.count)
+
     def list_machine_rates(self) -> tuple[float, ...]:
         rates = self.server_bytes_per_second
         return rates if isinstance(rates, tuple) else (rates,)
@@ -244,6 +267,7 @@ def read_scenario(
     replica_count: int | None = None,
     seed: int | None = None,
     machines: list[str] | None = None,
+    lean_rate: float | None = None,
 ) -> Scenario:
     """Parse and validate a scenario file. Arguments other than None override its settings."""
     document = to_builtins(read_settings(path, Scenario))
@@ -253,4 +277,6 @@ def read_scenario(
         document["run"]["cluster"]["machines"] = machines
     if seed is not None:
         document["seed"] = seed
+    if lean_rate is not None:
+        document["lean_rate"] = lean_rate
     return convert_settings(document, Scenario, f"{path} with overrides")
