@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
+from roundledger.network.http_mapping import VERSION_HEADER
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.disputes import MAX_MOVE_BYTES
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -18,11 +19,13 @@ from roundledger.protocol.entries import Accept, Tick
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.orders import Order, Revoke
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.versions import PROTOCOL_VERSION
 from tests.client.scenarios import assert_final_lineage
 from tests.cluster.support import start_test_run
 from tests.network.support import build_request, send_raw_request
 from tests.support.manual_host import build_unauthorized_requests
 
+HEADERS = {VERSION_HEADER: PROTOCOL_VERSION}
 MALFORMED_BODIES = (b"", b"\xc1", b'{"json": 1}', encode({}), b"\x81\xa1x" + b"\x91" * 2_000)
 MALFORMED_TARGETS = {
     "replica-0": ("/v1/rounds/0", "/v1/rounds/x", "/v1/entries", f"/v1/status?epoch={2**64}"),
@@ -68,7 +71,7 @@ async def check_raw_requests(test_run, endpoint, valid_body):
     bodies[bytes(MAX_MOVE_BYTES + 1)] = (413, "too_large")
     for name in list_serving_nodes(test_run, endpoint):
         for body, expected in bodies.items():
-            error = await fetch_error(test_run, name, "POST", endpoint.route.path, None, body)
+            error = await fetch_error(test_run, name, "POST", endpoint.route.path, HEADERS, body)
             assert error == expected, (name, endpoint.name, body[:20])
 
 
