@@ -54,7 +54,7 @@ DEVIATIONS = {
     "abandon_equal_base": ("ledger.rounds:open_round", "round_.base_digest != base.digest", "True"),
     "check_executed_slots_only": (
         "ledger.rollback:_strike_contribution",
-        "state.manifest.format_version > 1",
+        "state.rules.checks_struck_work",
         "contribution.header.executor_index in state.convictions or contribution.finding",
     ),
     "fill_twice": (
