@@ -94,15 +94,6 @@ def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
     assert asyncio.run(planner.list_proof_indexes(removal)) == [5, 10]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a public hash would reveal a short document"
-)
-def test_an_excluded_document_is_recognized_without_the_owner_directory():
-    excluded = ExcludedData(WholeDataset(TEXT), [1], RemovedChunks())
-    with pytest.raises(ConfigurationError, match="excluded data"):
-        excluded.check_dataset(WholeDataset(b"Other text. " + TEXT[5000:5500]))
-
-
 @pytest.mark.parametrize("is_decoded", [False, True])
 def test_fingerprints_of_any_length_are_found_at_any_offset(monkeypatch, is_decoded):
     monkeypatch.setattr(fingerprints, "SEARCH_BATCH_CHUNKS", 2)

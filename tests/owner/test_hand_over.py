@@ -463,7 +463,9 @@ def test_a_long_named_range_is_never_ignored(old, new, tmp_path):
     assert "excluded data" in run_failing("hand-over", old, new, "--skip-exclusions")
 
 
-def test_hand_over_names_missing_document_hashes(old, new, tmp_path):
+def test_hand_over_names_missing_document_hashes(old, new, tmp_path, monkeypatch):
+    # Earlier releases stored no hashes on the aggregators.
+    monkeypatch.setattr("roundledger.owner.sealed_fingerprints.upload_records", AsyncMock())
     run_json("data", "exclude", old, "--bytes", "9000-9099")
     (tmp_path / "text").write_text(TEXT[20_000:])
     assert "lacks their hashes" not in run_command("hand-over", old, new).stderr

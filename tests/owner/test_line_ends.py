@@ -6,7 +6,7 @@ import pytest
 
 from roundledger.owner.creation import create_run, read_text
 from roundledger.owner.excluded_data import ExcludedDataError, check_fingerprints
-from roundledger.owner.excluded_documents import save_documents
+from roundledger.owner.excluded_documents import DocumentRecord, save_documents
 from roundledger.owner.fingerprints import build_fingerprint
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.takedowns import ChunkRange
@@ -66,7 +66,7 @@ def test_an_earlier_hash_is_converted_while_its_chunks_exist(tmp_path, is_remove
         options = *fetch_parent(path, tmp_path / "checkpoint"), "--parent-directory", path
         run_json("data", "exclude", path, "--bytes", "0-0")
         fingerprint = build_fingerprint(MIXED_DOCUMENT, is_named=True)
-        save_documents(path / "owner", [ChunkRange(0, 1)], [fingerprint], ())
+        save_documents(path / "owner", DocumentRecord([ChunkRange(0, 1)], [fingerprint], ()))
         if is_removed:
             run_json("data", "remove", path)
         assert "excluded data" in run_failing("init", tmp_path / "next", *options)

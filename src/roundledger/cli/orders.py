@@ -18,10 +18,14 @@ if TYPE_CHECKING:
     from roundledger.client.session import Session
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.api.fingerprints import SealedFingerprints
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
+
+    # The hashes that the aggregators keep for an exclusion.
+    _Fingerprints = Sequence[Signed[SealedFingerprints]]
 
 T = TypeVar("T")
 
@@ -189,7 +193,12 @@ def submit_order_file(
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.orders import submit_signed_orders
     from roundledger.owner.renumbering import sign_orders_again
-    from roundledger.owner.signing import Owner, read_order_file, read_order_revocations
+    from roundledger.owner.signing import (
+        Owner,
+        read_order_file,
+        read_order_fingerprints,
+        read_order_revocations,
+    )
 
     orders = read_order_file(order_file, RunDirectory(directory).read_run())
     run_directory = RunDirectory(directory, read_order_revocations(order_file))
@@ -207,7 +216,7 @@ def submit_order_file(
         print_notes(*renumbering.notes)
         return renumbering.orders
 
-    _submit_and_report(run_directory, submit_file, as_json)
+    _submit_and_report(run_directory, submit_file, as_json, read_order_fingerprints(order_file))
 
 
 async def _check_removals(
@@ -277,7 +286,13 @@ def prepare_signing(owner: Owner, output: Path | None) -> None:
         )
 
 
-def issue_order(directory: Path, action: Action, output: Path | None, as_json: bool) -> None:
+def issue_order(
+    directory: Path,
+    action: Action,
+    output: Path | None,
+    as_json: bool,
+    fingerprints: _Fingerprints = (),
+) -> None:
     import asyncio
 
     from roundledger.owner.requests import exchange_invite_count
@@ -291,28 +306,44 @@ def issue_order(directory: Path, action: Action, output: Path | None, as_json: b
         and max(action.participant_indexes) >= owner.count_invites()
     ):
         asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
-    sign_or_issue(owner, action, output, as_json)
+    sign_or_issue(owner, action, output, as_json, fingerprints)
 
 
-def sign_or_issue(owner: Owner, action: Action, output: Path | None, as_json: bool) -> None:
+def sign_or_issue(
+    owner: Owner,
+    action: Action,
+    output: Path | None,
+    as_json: bool,
+    fingerprints: _Fingerprints = (),
+) -> None:
     from roundledger.owner.orders import issue_actions
 
     if output:
-        save_orders(owner, [action], output, "Pass it to `roundledger submit`.", as_json)
+        save_orders(
+            owner, [action], output, "Pass it to `roundledger submit`.", as_json, fingerprints
+        )
     else:
         _submit_and_report(
-            owner.directory, lambda session: issue_actions(session, owner, [action]), as_json
+            owner.directory,
+            lambda session: issue_actions(session, owner, [action]),
+            as_json,
+            fingerprints,
         )
 
 
 def save_orders(
-    owner: Owner, actions: Sequence[Action], output: Path, next_step: str, as_json: bool
+    owner: Owner,
+    actions: Sequence[Action],
+    output: Path,
+    next_step: str,
+    as_json: bool,
+    fingerprints: _Fingerprints = (),
 ) -> None:
     from roundledger.owner.signing import write_order_file
 
     orders = [owner.sign_order(action) for action in actions]
     owner.save_number("order-number", orders[-1].body.sequence_number)
-    write_order_file(output, orders, owner.directory.read_revocations())
+    write_order_file(output, orders, owner.directory.read_revocations(), fingerprints)
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
 
@@ -339,6 +370,7 @@ def _submit_and_report(
     directory: RunDirectory,
     submit_orders: Callable[[Session], Awaitable[Sequence[Signed[Order]]]],
     as_json: bool,
+    fingerprints: _Fingerprints = (),
 ) -> None:
     from roundledger.owner.excluded_documents import save_applied_ranges
     from roundledger.owner.orders import describe_order
@@ -353,6 +385,8 @@ def _submit_and_report(
     exclusions = [action for action in actions if isinstance(action, ExcludeData)]
     for exclusion in exclusions:
         save_applied_ranges(directory.owner_path, exclusion.ranges)
+    if fingerprints:
+        _upload_fingerprints(directory, fingerprints)
     print_report(
         {"orders": [order.body for order in orders], "position": position},
         *(f"Order {describe_order(order)} is in the ledger." for order in orders),
@@ -361,6 +395,19 @@ def _submit_and_report(
     record_membership(directory, actions)
     for action in actions:
         report_other_runs(directory, action)
+
+
+def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -> None:
+    from roundledger.owner.sealed_fingerprints import upload_records
+    from roundledger.protocol.replies import UnavailableError
+
+    manifest = directory.read_run().manifest
+    try:
+        query_cluster(directory, lambda session: upload_records(session, manifest, fingerprints))
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"the exclusion is in the ledger, but {error}; repeat this command"
+        ) from error
 
 
 def report_other_runs(directory: RunDirectory, action: Action) -> None:

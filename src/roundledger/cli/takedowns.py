@@ -25,6 +25,7 @@ from roundledger.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from roundledger.client.session import Session
     from roundledger.owner.fingerprints import Fingerprint
+    from roundledger.owner.signing import Owner
     from roundledger.owner.takedowns import TakedownPlanner
     from roundledger.protocol.takedowns import ChunkRange
 
@@ -84,14 +85,20 @@ def exclude_data(
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
     ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
-    from roundledger.owner.excluded_documents import save_applied_ranges, save_documents
+    from roundledger.owner.excluded_documents import (
+        DocumentRecord,
+        save_applied_ranges,
+        save_documents,
+    )
+    from roundledger.owner.sealed_fingerprints import seal_records
     from roundledger.owner.signing import Owner
     from roundledger.owner.takedowns import build_exclusion
     from roundledger.protocol.replies import InvalidRequestError
 
     owner = Owner(directory)
     if not ranges:
-        save_documents(owner.directory.owner_path, ranges, fingerprints, ())
+        save_documents(owner.directory.owner_path, DocumentRecord(ranges, fingerprints, ()))
+        _upload_applied_records(owner)
         raise ConfigurationError(f"{_ABSENT_MESSAGE}; only successors are now checked for them")
     action = build_exclusion(owner.run.manifest.recipe, ranges)
     print_notes("Once a run has an exclusion, it refuses volunteers of releases before 0.3.0.")
@@ -103,18 +110,22 @@ def exclude_data(
         return planner.fingerprints
 
     fingerprints += _query_planner(directory, hash_ranges)
-    new_paths = save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
+    record = DocumentRecord(
+        ranges, fingerprints, [(item.start, item.stop) for item in named_ranges]
+    )
+    new_paths = save_documents(owner.directory.owner_path, record)
     is_unconfirmed = any(item.body.action == action for item in owner.list_unconfirmed_orders())
     if (documents or not output) and not is_unconfirmed:
         new_ranges = _query_planner(directory, lambda planner: planner.select_new_ranges(ranges))
         if not (new_ranges or output):
             save_applied_ranges(owner.directory.owner_path, ranges)
+            _upload_applied_records(owner)
             print_report({"orders": []}, "These chunks are excluded already.", as_json=as_json)
             report_other_runs(owner.directory, action)
             return
         action = build_exclusion(owner.run.manifest.recipe, new_ranges or ranges[:1])
     try:
-        issue_order(directory, action, output, as_json)
+        issue_order(directory, action, output, as_json, seal_records(owner, [record]))
     except InvalidRequestError:  # A refusal is final, so no successor is checked for this data.
         for path in new_paths:
             path.unlink(missing_ok=True)
@@ -161,6 +172,7 @@ def remove_data(
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
+    _upload_applied_records(owner)
     count = sum(len(item.host_indexes) for item in action.readers)
     if indexes := _query_planner(directory, lambda planner: planner.list_proof_indexes(action)):
         print_notes(
@@ -178,6 +190,16 @@ def remove_data(
         )
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
     issue_order(directory, action, output, as_json)
+
+
+def _upload_applied_records(owner: Owner) -> None:
+    from roundledger.owner.excluded_documents import read_applied_records
+    from roundledger.owner.sealed_fingerprints import seal_records, upload_records
+
+    sealed = seal_records(owner, read_applied_records(owner.directory.owner_path))
+    query_cluster(
+        owner.directory, lambda session: upload_records(session, owner.run.manifest, sealed)
+    )
 
 
 def _parse_byte_range(text: str) -> range:

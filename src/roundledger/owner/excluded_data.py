@@ -15,7 +15,9 @@ from roundledger.owner.excluded_documents import (
     read_signed_ranges,
 )
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprint, find_fingerprints
+from roundledger.owner.sealed_fingerprints import download_records
 from roundledger.owner.signed_removals import read_saved_digests
+from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
@@ -192,12 +194,14 @@ async def fetch_excluded_data(
     shards_path: Path | None = None,
     owner_path: Path | None = None,
 ) -> ExcludedData | None:
-    """With `owner_path`, include the signed exclusions that the ledger does not list."""
+    """With `owner_path`, complete its hashes, and include its exclusions that the ledger lacks."""
     if manifest.format_version == 1:
         return None
     takedowns = await Reader(session).fetch_takedowns()
     chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
     indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
+    if owner_path and indexes:
+        await download_records(session, Owner(owner_path.parent))
     if owner_path:  # The chunks of a lost removal are erased, and have fingerprints.
         signed = set(list_range_indexes(read_signed_ranges(owner_path)))
         indexes = sorted(signed.difference(read_saved_digests(owner_path)).union(indexes))

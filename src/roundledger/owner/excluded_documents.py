@@ -1,6 +1,6 @@
 """What `data exclude` named. The ledger has only its chunks, which also hold other text.
 
-This stays in `owner/`: a public hash of a short document would let anybody guess it.
+Only encrypted copies leave `owner/`: a public hash of a short document would let anybody guess it.
 """
 
 import secrets
@@ -15,6 +15,7 @@ from roundledger.owner.fingerprints import (
     build_fingerprint,
     build_lf_fingerprints,
     find_fingerprints,
+    read_fingerprints,
 )
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
@@ -35,27 +36,26 @@ _FILE_KIND = "excluded-documents"
 _APPLIED_KIND = "applied-exclusion"
 
 
-class _Documents(Record, frozen=True):
+class DocumentRecord(Record, frozen=True):
     # The file is written before the order that excludes these.
     ranges: Sequence[ChunkRange]
     fingerprints: Sequence[Fingerprint]
     # The start and stop of each `--bytes`, which an offline command cannot read.
     byte_ranges: Sequence[tuple[Unsigned, Unsigned]]
 
+    def split(self, max_count: int) -> Iterator["DocumentRecord"]:
+        """Yield parts with at most `max_count` fingerprints and byte ranges each."""
+        for start in range(0, max(len(self.fingerprints), len(self.byte_ranges)), max_count):
+            part = slice(start, start + max_count)
+            yield DocumentRecord(self.ranges, self.fingerprints[part], self.byte_ranges[part])
 
-def save_documents(
-    directory: Path,
-    ranges: Sequence[ChunkRange],
-    fingerprints: Sequence[Fingerprint],
-    byte_ranges: Sequence[range],
-) -> list[Path]:
+
+def save_documents(directory: Path, record: DocumentRecord) -> list[Path]:
     """Return the files. No other command shares them, so the caller may delete them."""
-    bounds, new_paths = [(item.start, item.stop) for item in byte_ranges], []
-    for start in range(0, max(len(fingerprints), len(bounds)), FINGERPRINTS_PER_FILE):
-        part = slice(start, start + FINGERPRINTS_PER_FILE)
-        record = _Documents(ranges, fingerprints[part], bounds[part])
+    new_paths = []
+    for part in record.split(FINGERPRINTS_PER_FILE):
         new_paths.append(path := directory / f"excluded-{secrets.token_hex(8)}.bin")
-        write_record_file(path, _FILE_KIND, record)
+        write_record_file(path, _FILE_KIND, part)
     return new_paths
 
 
@@ -75,20 +75,26 @@ def read_applied_ranges(directory: Path) -> tuple[ChunkRange, ...]:
     return merge_ranges(ranges)
 
 
-def _read_records(directory: Path) -> dict[Path, _Documents]:
+def _read_records(directory: Path) -> dict[Path, DocumentRecord]:
     paths = sorted(directory.glob("excluded-*.bin"))
-    return {path: read_record_file(path, _FILE_KIND, _Documents) for path in paths}
+    return {path: read_record_file(path, _FILE_KIND, DocumentRecord) for path in paths}
 
 
 def _select_records(
     directory: Path, excluded_ranges: Sequence[ChunkRange], *, is_applied: bool
-) -> dict[Path, _Documents]:
+) -> dict[Path, DocumentRecord]:
     applied = merge_ranges((*excluded_ranges, *read_applied_ranges(directory)))
     return {
         path: record
         for path, record in _read_records(directory).items()
         if (merge_ranges((*applied, *record.ranges)) == applied) == is_applied
     }
+
+
+def read_applied_records(directory: Path) -> list[DocumentRecord]:
+    """Include the hashes that `data remove` kept, and those that the run has inherited."""
+    erased = DocumentRecord((), read_fingerprints(directory), ())
+    return [*_select_records(directory, (), is_applied=True).values(), erased]
 
 
 def read_signed_ranges(directory: Path) -> tuple[ChunkRange, ...]:

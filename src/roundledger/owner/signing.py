@@ -16,8 +16,9 @@ from roundledger.client.state_directory import find_state_home
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import CertificateId, normalize_url
 from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.api.fingerprints import SealedFingerprints
 from roundledger.protocol.digests import hash_values
-from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned
+from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned, encode
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
@@ -49,7 +50,11 @@ from roundledger.protocol.signatures import (
 )
 from roundledger.server.config import read_key_file, write_key_file
 from roundledger.storage.disk import FileDisk, lock_directory
-from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.local_files import (
+    MAX_RECORD_FILE_BYTES,
+    read_record_file,
+    write_record_file,
+)
 
 MAX_OPERATOR_CHARACTERS = 200
 MAX_INVITES_PER_CALL = 100_000
@@ -83,6 +88,7 @@ class _OrderFile(Record, frozen=True):
     orders: tuple[AuthorizedOrder, ...]
     # The directory from which the file is submitted may lack these.
     revoked_certificates: tuple[CertificateId, ...] = ()
+    fingerprints: tuple[Signed[SealedFingerprints], ...] = ()
 
 
 def generate_seed() -> KeySeed:
@@ -367,10 +373,22 @@ class Owner:
 
 
 def write_order_file(
-    path: Path, orders: Sequence[Signed[Order]], revoked: frozenset[CertificateId] = frozenset()
+    path: Path,
+    orders: Sequence[Signed[Order]],
+    revoked: frozenset[CertificateId] = frozenset(),
+    fingerprints: Sequence[Signed[SealedFingerprints]] = (),
 ) -> None:
     records = tuple(AuthorizedOrder(order.body, order.signature) for order in orders)
-    write_record_file(path, "orders", _OrderFile(records, tuple(sorted(revoked))))
+    content = _OrderFile(records, tuple(sorted(revoked)), tuple(fingerprints))
+    if len(encode(content)) > MAX_RECORD_FILE_BYTES - 1024:
+        raise ConfigurationError(
+            f"{path} would exceed {MAX_RECORD_FILE_BYTES} bytes; name fewer documents per order"
+        )
+    write_record_file(path, "orders", content)
+
+
+def read_order_fingerprints(path: Path) -> tuple[Signed[SealedFingerprints], ...]:
+    return read_record_file(path, "orders", _OrderFile).fingerprints
 
 
 def read_order_revocations(path: Path) -> frozenset[CertificateId]:

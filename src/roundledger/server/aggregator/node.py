@@ -16,6 +16,7 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.derive.screening import Screener
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
+from roundledger.server.aggregator.fingerprints import FingerprintStore
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.header_spool import HeaderSpool
@@ -73,6 +74,7 @@ class Aggregator:
         self.ledger = ledger = LedgerView(context)
         ledger.defer_first_anchor()
         self._dataset = DatasetService(context, settings, ledger, dataset)
+        self._fingerprints = FingerprintStore(context, settings, ledger)
         stripe_indexes = [
             index
             for index, group in enumerate(manifest.stripe_groups)
@@ -100,6 +102,7 @@ class Aggregator:
         )
         self.service = Service(lambda: ledger.state.position, ledger.get_applied_index)
         self._bind_endpoints()
+        self._fingerprints.bind_endpoints(self.service)
 
     @property
     def state(self) -> LedgerState:
@@ -117,6 +120,7 @@ class Aggregator:
             self._is_started = True
             tasks.create_task(detector.run())
             tasks.create_task(self._dataset.run())
+            tasks.create_task(self._fingerprints.run())
             tasks.create_task(self._spool.run_after_catch_up(self._settings.retry_interval_ms))
             tasks.create_task(self._reporter.run())
             for member in self.members.values():
