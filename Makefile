@@ -1,11 +1,12 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
+INTEGRATION_INSTALLED := .venv/.integration-installed
 COMPILED := .venv/.compiled
 TRAINING := src/roundledger/training
 PRINT_WORKER_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores() + 1)
 
-.PHONY: install demo test test-full test-integration lint
+.PHONY: install install-integration demo test test-full test-integration lint
 
 install: $(COMPILED)
 
@@ -35,9 +36,15 @@ test: install
 test-full: install
 	ROUNDLEDGER_FULL_SIZE=1 $(BIN)/pytest --timeout 3600 -o tmp_path_retention_policy=failed tests/cluster
 
-test-integration: install
+$(INTEGRATION_INSTALLED): $(INSTALLED)
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[integration]'
-	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') --maxprocesses 6 \
+	touch $@
+
+install-integration: install $(INTEGRATION_INSTALLED)
+
+# Most of these tests wait for real processes. More than 24 at once only slow the longest ones.
+test-integration: install-integration
+	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') --maxprocesses 24 \
 		--dist worksteal tests/integration
 
 lint: install
