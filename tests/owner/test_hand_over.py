@@ -297,11 +297,11 @@ def sign_and_discard_exclusion(path, byte_range, output):
     run_json("data", "discard", record_path)
 
 
-def fetch_parent(path, output):
+def fetch_parent(path, output, *options):
     """Return the options of `init` that continue its latest checkpoint."""
     owner = Owner(path)
     url, key = owner.directory.read_urls().urls["replica-0"], owner.key.public_key.hex()
-    run_json("fetch", url, "--owner-key", key, "--output", output)
+    run_json("fetch", url, "--owner-key", key, "--output", output, *options)
     return "--from", output, "--owner-key", key, "--text", output.parent / "text"
 
 
@@ -372,7 +372,8 @@ def test_the_mirror_of_every_ancestor_is_checked(old, new, tmp_path, monkeypatch
         with start_command(tmp_path / "next-host.log", *join):
             wait_for_status(new, lambda status: status["final_round"])
             run_json("hand-over", new, tmp_path / "third")
-        run_json("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
+        options = fetch_parent(new, tmp_path / "checkpoint", "--round", 1)
+        run_json("init", tmp_path / "next", *options)
     assert checked == [Owner(path).run.manifest for path in (new, old)] * 2
 
 
@@ -553,7 +554,8 @@ def test_continuation_names_an_ancestor_without_a_certificate(old, new, tmp_path
         join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
         with start_command(tmp_path / "next-host.log", *join):
             wait_for_status(new, lambda status: status["final_round"])
-        result = run_command("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
+        options = fetch_parent(new, tmp_path / "checkpoint", "--skip-ancestors")
+        result = run_command("init", tmp_path / "next", *options)
     assert result.returncode == 0 and Owner(old).run.run_id.hex() in result.stderr
 
 
