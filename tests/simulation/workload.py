@@ -187,7 +187,7 @@ async def revoke_participant(injector):
 async def pardon_offender(injector):
     """The key starts again with the same behaviours, so it may offend again."""
     simulation = injector.simulation
-    if simulation.run.manifest.format_version > 1 and simulation.monitor.state.convictions:
+    if simulation.run.manifest.rules.allows_pardons and simulation.monitor.state.convictions:
         index = injector.random.choice(sorted(simulation.monitor.state.convictions))
         # The ledger refuses a pardon while the referee is checking the key's work.
         with suppress(InvalidRequestError):
@@ -206,7 +206,7 @@ async def amend_audit_policy(injector):
 async def amend_timing(injector):
     """Each duration becomes one to three times that of the manifest."""
     manifest, random = injector.simulation.run.manifest, injector.random
-    if manifest.format_version > 1:
+    if manifest.rules.allows_amendments:
         durations_ms = [getattr(manifest.policy, name) for name in AmendTiming.__struct_fields__]
         timing = AmendTiming(*(value * random.randint(1, 3) for value in durations_ms))
         injector.record_fault("timing_amendment", timing)

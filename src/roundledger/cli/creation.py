@@ -282,7 +282,9 @@ def create_invites(
     owner = Owner(directory)
     replies = asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
     # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
-    role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
+    role = role or (
+        InviteRole.BOTH if owner.run.manifest.rules.draws_at_acceptance else InviteRole.HOST
+    )
     if role != InviteRole.AUDITOR:
         _check_run_needs_hosts(owner, role, replies.values())
     refresh_restored_counters(

@@ -73,7 +73,7 @@ async def _iterate_references(
     A referee's mistake convicts others, so it uses only the latest round that has any.
     """
     random, takedowns = reader.session.random, None
-    if final_round and run.manifest.format_version > 1:
+    if final_round and run.manifest.rules.allows_takedowns:
         takedowns = await reader.fetch_takedowns()
     numbers = range(final_round, 0, -1)
     recent, earlier = numbers[:MAX_SEARCHED_ROUNDS], numbers[MAX_SEARCHED_ROUNDS:]

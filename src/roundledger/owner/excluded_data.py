@@ -195,7 +195,7 @@ async def fetch_excluded_data(
     owner_path: Path | None = None,
 ) -> ExcludedData | None:
     """With `owner_path`, complete its hashes, and include its exclusions that the ledger lacks."""
-    if manifest.format_version == 1:
+    if not manifest.rules.allows_takedowns:
         return None
     takedowns = await Reader(session).fetch_takedowns()
     chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed

@@ -11,6 +11,7 @@ from roundledger.owner.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Manifest
 from roundledger.protocol.orders import AmendTiming
+from roundledger.protocol.recipe import RecipeV2
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.training.registry import find_program_class
 
@@ -22,7 +23,7 @@ def _iterate_fixed_values(
 ) -> Iterator[tuple[str, object, object]]:
     """Yield the name, the file's value and the signed value of each fixed setting."""
     training, recipe, policy = settings.training, manifest.recipe, settings.build_policy()
-    amendable = _AMENDABLE_FIELDS if manifest.format_version > 1 else ("audit",)
+    amendable = _AMENDABLE_FIELDS if manifest.rules.allows_amendments else ("audit",)
     for name, value in asdict(manifest.policy).items():
         if name not in amendable:
             yield name, getattr(policy, name), value
@@ -37,7 +38,7 @@ def _iterate_fixed_values(
         yield "rate_shift", training.rate_shift, recipe.optimizer.rate_shift
     if training.norm_cap is not None:
         yield "norm_cap", training.norm_cap, recipe.norm_cap
-    if manifest.format_version > 1:
+    if isinstance(recipe, RecipeV2):
         yield (
             "weight_decay",
             round(training.weight_decay * MILLION) / MILLION,

@@ -22,7 +22,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.orders import Action
-from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
+from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe, RecipeV2
 from roundledger.protocol.related_runs import build_status
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.aggregation import StripeState
@@ -57,7 +57,7 @@ class ParentRun:
         """Return the parent's settings with the next seed, so that no data order repeats."""
         recipe, program_settings = self.recipe, dict(self.recipe.program.settings)
         weight_decay_ppm = recipe.weight_decay_ppm
-        if self.manifest.format_version == 1:
+        if not isinstance(recipe, RecipeV2):
             # The defaults of version 1 ruin a model in a long run.
             weight_decay_ppm = DEFAULT_WEIGHT_DECAY_PPM
             if (recipe.program.name, program_settings.get("shard_count")) == ("decoder", 32):

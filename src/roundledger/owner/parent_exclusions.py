@@ -148,7 +148,7 @@ class ParentExclusions:
         )
 
     async def _ask_run(self, run: _Ancestor, is_required: bool) -> ExcludedData | None:
-        if run.manifest.format_version == 1:
+        if not run.manifest.rules.allows_takedowns:
             return None
         applied = read_applied_ranges(run.owner_path) if run.owner_path else ()
         signed = read_signed_ranges(run.owner_path) if run.owner_path else ()

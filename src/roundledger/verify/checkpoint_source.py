@@ -31,7 +31,7 @@ async def fetch_source(
     session: Session, certificate: VerifiedCertificate | None
 ) -> CheckpointSource | None:
     """Return None if no run can continue the checkpoint, or its run cannot exclude data."""
-    if certificate is None or certificate.run.manifest.format_version == 1:
+    if certificate is None or not certificate.run.manifest.rules.allows_takedowns:
         return None
     urls, exclusion_count = dict[str, str](), 0
     with suppress(RequestError):

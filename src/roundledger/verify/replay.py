@@ -372,7 +372,7 @@ class _Replay:
             raise VerificationError(f"the ledger has no final round {self._certified.round_number}")
         derive = partial(build_finalization, state, *self._certified_round, self._unaudited_counts)
         derived = derive(self._group_voided(state))
-        if state.manifest.format_version == 1 and derived != self._certified:
+        if not state.rules.is_revisable and derived != self._certified:
             # Release 0.1.0 counted every pass for good, and 0.2.0 knew only a key's first offence.
             released = replace(state, audits=replace(state.audits, disproved_passes={}))
             if self._certified in (derive({}), derive(self._group_voided(released))):

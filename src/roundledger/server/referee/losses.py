@@ -50,7 +50,7 @@ class LossRecorder:
                 await self._follower.wait_for_change()
             elif (micronats := await self._compute_micronats(commit)) is None:
                 self._failed_seal_index = commit.seal_index
-            elif self._follower.state.manifest.format_version == 1:
+            elif not self._follower.state.rules.records_late_losses:
                 await self._follower.propose(RecordLoss(commit.seal_index, micronats))
             else:
                 command = RecordLateLoss(commit.round_number, commit.seal_index, micronats)
@@ -65,7 +65,7 @@ class LossRecorder:
                 self._measured_seal_index = round_.commit.seal_index
         if (
             (final := state.final_commit)
-            and state.manifest.format_version > 1
+            and state.rules.records_late_losses
             and final.seal_index > self._measured_seal_index
             and final.round_number not in state.late_losses
         ):

@@ -191,8 +191,8 @@ class DatasetService:
             )
         if self._is_removed(request.chunk_index):
             raise NotFoundError(f"the owner has removed chunk_index={request.chunk_index}")
-        # A takedown, which only a version 1 run lacks, cannot erase a cache's copy.
-        is_permanent = self._context.run.manifest.format_version == 1
+        # A takedown cannot erase a cache's copy.
+        is_permanent = not self._context.run.manifest.rules.allows_takedowns
         if not (is_permanent or self._ledger.is_current):
             raise UnavailableError("this aggregator has lost contact with the replicas")
         chunk = await self._load_chunk(request.chunk_index)
