@@ -20,7 +20,7 @@ from roundledger.protocol.replies import UnavailableError
 from tests.consensus.cores import EMPTY_DISK
 from tests.consensus.test_scenarios import start_group
 
-REJOIN, SUSPEND, CONFIRM_SUSPEND = MembershipKind
+REJOIN, SUSPEND, CONFIRM_SUSPEND, *_ = MembershipKind
 # The end of every log after `start_group`.
 LAST = LogPosition(1, 4)
 

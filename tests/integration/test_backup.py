@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from contextlib import ExitStack
 
+from roundledger.cli.continuation import continue_run
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -13,6 +14,8 @@ from tests.support.commands import (
     wait_for_status,
 )
 from tests.support.ports import find_free_ports
+
+HELD_CODE = "ledger_restored"
 
 
 def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
@@ -34,9 +37,11 @@ def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
         subprocess.run(["sh", "-c", restore], cwd=tmp_path, check=True)
         with start_command(tmp_path / "up.log", "up", restored_path, "--json") as cluster:
             cluster.stdout.readline()
-            last_round = wait_for_status(restored_path, lambda item: item["is_serving"])[
-                "head_round"
-            ]
+            held = wait_for_status(
+                restored_path, lambda item: (item["waiting_for"] or {}).get("code") == HELD_CODE
+            )
+            last_round = held["head_round"]
+            continue_run(restored_path)
             wait_for_status(restored_path, lambda item: item["final_round"] > last_round + 1)
             run_json("pause", restored_path)
             run_json("export", tmp_path / "export", *options)

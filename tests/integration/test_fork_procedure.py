@@ -12,6 +12,7 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH
 from roundledger.protocol.replies import RequestError
 from tests.support.commands import TIMEOUT_SECONDS, create_small_run, run_command, run_json
+from tests.support.restores import imitate_volume_snapshot
 
 REPLICA_NAMES = "replica-0", "replica-1", "replica-2"
 RESTORED_AGGREGATOR_NAMES = "aggregator-0", "aggregator-1"
@@ -27,6 +28,8 @@ class ForkedRun:
     @contextmanager
     def start_volunteer(self, index):
         arguments = ["join", self.invites[index], "--state-directory", f"{self.root}/host-{index}"]
+        for path in self.root.glob("host-*/*.certificate"):
+            path.unlink()  # It would stop the other history for good.
         child = start_child("roundledger", arguments, log_path=self.root / f"host-{index}.log")
         try:
             yield
@@ -62,6 +65,7 @@ class ForkedRun:
         self.cluster.kill_nodes(*names)
         for name in names:
             await self.cluster.restore_node_data(name, self.root / label / name)
+            imitate_volume_snapshot(self.cluster.nodes[name].data_directory)
         self.cluster.start_nodes(*names)
 
     async def wait_for_problem(self, name, code):

@@ -12,6 +12,7 @@ from roundledger.verify.replay import replay_export
 from tests.cluster.support import TIMEOUT_SECONDS, start_test_run
 from tests.integration import corruptible_node
 from tests.simulation.loop import wait_until
+from tests.support.restores import imitate_volume_snapshot
 
 HOST_COUNT = 4
 REPLICA_NAMES = ["replica-0", "replica-1", "replica-2"]
@@ -102,6 +103,7 @@ def test_replicas_on_empty_directories_run_no_round(tmp_path):
                 assert not status.is_serving and status.position.log_index == 0
             for name in REPLICA_NAMES:
                 await cluster.restore_node_data(name, tmp_path / name)
+                imitate_volume_snapshot(cluster.nodes[name].data_directory)
             cluster.start_nodes(*REPLICA_NAMES)
 
     asyncio.run(run_scenario())
@@ -125,6 +127,7 @@ def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path):
             assert (status.is_serving, status.head_round, status.open_round) == (False, 0, None)
             for name in REPLICA_NAMES:
                 await cluster.restore_node_data(name, tmp_path / name)
+                imitate_volume_snapshot(cluster.nodes[name].data_directory)
             for path in list(tmp_path.rglob("origin.*")):
                 path.unlink()
             for path, content in markers.items():

@@ -9,6 +9,7 @@ from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from tests.owner.test_hand_over import TEXT, fetch_parent
 from tests.support.commands import run_command, run_failing, run_json, start_cluster
+from tests.support.restores import imitate_volume_snapshot
 
 # It lacks the first chunk, whose exclusion the restored ledger lists.
 NEW_TEXT = TEXT[8000:]
@@ -42,7 +43,7 @@ def start_lost_history(path):
     with start_cluster(path):
         yield
     shutil.rmtree(path / "nodes")
-    backup.rename(path / "nodes")
+    imitate_volume_snapshot(backup.rename(path / "nodes"))
 
 
 def submit_from_other_directory(path, byte_range=LOST_RANGE):

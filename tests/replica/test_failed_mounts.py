@@ -13,8 +13,11 @@ from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Pause, Revoke
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor
-from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
+from roundledger.server.ledger_identity.markers import (
+    ANCHOR_FILE_NAME,
+    TRACKING_FILE_NAME,
+    read_anchor,
+)
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
 from roundledger.storage.disk import DamagedRecordError, StorageError

@@ -13,7 +13,7 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.versions import FormatVersionError
-from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
+from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME, LedgerAnchor
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.state import snapshots
 from roundledger.server.replica.state.history_records import write_records

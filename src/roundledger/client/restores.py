@@ -1,20 +1,33 @@
-"""Notices that the owner has restored the ledger from a backup under a running participant."""
+"""Notices that the ledger was restored from an old copy, and shows the replicas the proof.
+
+Servers that were restored from snapshots of their machines cannot know that. A participant
+therefore keeps a recent certificate, and presents it before it works and before it replaces it.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import RequestFailed
 from roundledger.client.session import WITNESS_COUNT, Session
+from roundledger.client.state_directory import read_certificate, save_certificate
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS
+from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
+from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
+from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.replies import RequestError, UnavailableError
 
 MIN_CHECK_INTERVAL_MS = 1_000
+# Times the number of hosts, so that a fleet of any size renews one certificate per interval.
+RENEWAL_INTERVAL_MS_PER_HOST = 1_000
+RENEWAL_TIMEOUT_MS = 5_000
 
 T = TypeVar("T")
 
@@ -24,7 +37,14 @@ class LedgerRestoredError(RoundledgerError):
 
 
 class RestoreWatcher:
-    def __init__(self, context: ParticipantContext) -> None:
+    def __init__(self, context: ParticipantContext, certificate_path: Path | None = None) -> None:
+        self._certificate_path = certificate_path
+        self._certificate = read_certificate(certificate_path) if certificate_path else None
+        self._is_presented = False
+        self._renewal = asyncio.Event()
+        self._host_count = 1
+        # The epoch and the final round of the latest duties.
+        self._progress = 0, 0
         self._context = context
         self._exclusions = context.resources.exclusions
         self._position_check = asyncio.Event()
@@ -35,6 +55,13 @@ class RestoreWatcher:
         position = error.position if isinstance(error, RequestError) else None
         if position and position.log_index < self._context.session.position.log_index:
             self._position_check.set()
+
+    def observe_duties(self, duties: Duties) -> None:
+        self._host_count = max(1, duties.host_count)
+        progress = duties.position.epoch, duties.final_round
+        if self._certificate_path and progress != self._progress:
+            self._progress = progress
+            self._renewal.set()
 
     def check_exclusions(self) -> None:
         """A restored ledger can outgrow the position unnoticed, so call this after every poll."""
@@ -53,8 +80,14 @@ class RestoreWatcher:
                         (self._exclusions_check, self._verify_exclusions),
                     ):
                         scope.create_task(self._run_checks(event, check))
+                    scope.create_task(self._renew_certificates())
+                    if not self._is_presented:
+                        with suppress(RequestError):  # `work` reports a lasting refusal.
+                            await self._present_certificate(context.session)
+                        self._is_presented = True
                     return await work()
             except LedgerRestoredError as error:
+                self._is_presented = False
                 context.session.forget_position()
                 context.challenge_results.clear()
                 self._exclusions.forget_rounds()
@@ -71,6 +104,48 @@ class RestoreWatcher:
             interval_ms = max(MIN_CHECK_INTERVAL_MS, self._context.session.min_hedge_ms)
             await asyncio.sleep(interval_ms / 1000)
 
+    async def _renew_certificates(self) -> NoReturn:
+        shared = self._context.session
+        while True:
+            await self._renewal.wait()
+            mean_ms = RENEWAL_INTERVAL_MS_PER_HOST * self._host_count
+            await asyncio.sleep(shared.random.uniform(0, 2 * mean_ms) / 1000)
+            self._renewal.clear()
+            try:
+                await self._renew_certificate(self._create_session(RENEWAL_TIMEOUT_MS))
+            except UnavailableError:
+                self._renewal.set()
+            except RequestError:  # No round is final yet.
+                continue
+
+    async def _renew_certificate(self, session: Session) -> None:
+        if await self._present_certificate(session):
+            return
+        latest = (await session.call_replica(GET_CERTIFICATE, CertificateRead())).certificate
+        held_index = self._certificate.finalization.as_of.log_index if self._certificate else 0
+        if latest.finalization.as_of.log_index > held_index:
+            self._certificate = latest
+            if self._certificate_path:
+                await asyncio.to_thread(save_certificate, self._certificate_path, latest)
+
+    async def _present_certificate(self, session: Session) -> bool:
+        """Return whether the ledger has stopped."""
+        if (held := self._certificate) is None:
+            return False
+        request = PresentRequest(Cosigned(held.finalization, held.cosignatures))
+        return (await session.call_replica(PRESENT_CERTIFICATE, request)).is_contradicted
+
+    def _create_session(self, retry_timeout_ms: int | None = None) -> Session:
+        """Return one that sends no `min_log_index`, and whose failures request no checks."""
+        shared = self._context.session
+        return Session(
+            shared.transport,
+            shared.replica_names,
+            shared.random,
+            affinity=self._context.participant_index,
+            retry_timeout_ms=retry_timeout_ms,
+        )
+
     async def _verify_exclusions(self) -> None:
         await self._exclusions.fetch_chunk_map(self._context.session, 0)
         if self._exclusions.revision != self._revision:
@@ -78,10 +153,7 @@ class RestoreWatcher:
 
     async def _verify_position(self) -> None:
         """The read passes a barrier, so a replica that only lags cannot answer with less."""
-        shared = self._context.session
-        log_index = shared.position.log_index
-        # A session of its own sends no `min_log_index`, and its failures request no further checks.
-        session = Session(shared.transport, shared.replica_names, shared.random)
+        session, log_index = self._create_session(), self._context.session.position.log_index
         names: list[str] = []
         for _ in session.replica_names[:WITNESS_COUNT]:
             name, reply = await session.select_replica(

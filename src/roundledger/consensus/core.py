@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from roundledger.consensus.guarded import guard_attributes, verify_attributes
 from roundledger.consensus.leadership import Leadership
-from roundledger.consensus.log import LOG_START, Log, StoredState, Write
+from roundledger.consensus.log import Log, Provenance, StoredState, Write
 from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE
 from roundledger.consensus.messages import (
     AppendReply,
@@ -66,6 +66,7 @@ class Following:
     "_known_origin",
     "_may_have_held_log",
     "_is_new",
+    "_is_copy",
     "_unanswered_vote",
     "_settled_change_count",
 )
@@ -81,24 +82,17 @@ class Consensus:
         stored: StoredState,
         settings: LogSettings,
         random: RandomSource,
-        anchor: LogPosition = LOG_START,
-        known_origin: int = UNUSED_NONCE,
-        is_new: bool = False,
-        may_have_held_log: bool = False,
+        provenance: Provenance = Provenance(),  # noqa: B008 (frozen)
     ) -> None:
-        """`random` draws the nonce, so it must not repeat the values of an earlier start.
-
-        `known_origin` is that of a log which this replica has held, recorded apart from its disk.
-        `is_new` says that its log is a copy which it made after a start without one.
-        `may_have_held_log` says that the lack of a `known_origin` proves no first start.
-        """
+        """`random` draws the nonce, so it must not repeat the values of an earlier start."""
         self._settings = settings
         self._random = random
         self.timer = ElectionTimer(settings, random)
-        self.log = Log(replica_count, stored, settings, anchor)
-        self._known_origin = known_origin
-        self._may_have_held_log = may_have_held_log or bool(known_origin)
-        self._is_new = is_new or not stored.outline.origin
+        self.log = Log(replica_count, stored, settings, provenance.anchor)
+        self._known_origin = provenance.known_origin
+        self._may_have_held_log = provenance.may_have_held_log or bool(provenance.known_origin)
+        self._is_new = provenance.is_new or not stored.outline.origin
+        self._is_copy = provenance.is_copy
         # Whether this process took part in the first election of the ledger.
         self.has_begun_ledger = False
         # None while this replica neither knows a leader nor campaigns.
@@ -296,19 +290,20 @@ class Consensus:
             origin=self.log.outline.origin or self._known_origin,
             has_lost_log=self._is_new and self._may_have_held_log,
             is_new=self._is_new,
+            is_copy=self._is_copy,
         )
         self.role = None
         self.rejoin_index = 0
 
-    def _clear_new_flags(self) -> None:
-        self._is_new = False
-        self.own = replace(self.own, has_lost_log=False, is_new=False)
+    def _clear_disk_flags(self) -> None:
+        self._is_new = self._is_copy = False
+        self.own = replace(self.own, has_lost_log=False, is_new=False, is_copy=False)
 
     def _begin_ledger_with(self, candidate: Incarnation) -> None:
         """A replica that takes part in the first election has lost nothing."""
         if not candidate.origin and not self.own.origin:
             self.has_begun_ledger = True
-            self._clear_new_flags()
+            self._clear_disk_flags()
 
     def _detect_hanging_write(self) -> None:
         settings = self._settings
@@ -338,6 +333,7 @@ class Consensus:
         if isinstance(self.role, Candidacy):
             self._count_votes(self.role)
         if isinstance(self.role, Leadership):
+            self.role.hold_restored_log(self.own)
             self.role.advance_commit_index(self.own)
             self.role.admit_suspended_replicas(self.own)
         if not self.own.origin and (origin := self.log.outline.origin):
@@ -348,10 +344,10 @@ class Consensus:
             if log_index > settled_index:
                 break
             self._settled_change_count += 1
-            if change.replica_index != self.own.replica_index:
+            if change.kind.is_hold or change.replica_index != self.own.replica_index:
                 continue
             if change.kind is MembershipKind.REJOIN and change.nonce == self.own.nonce:
-                self._clear_new_flags()
+                self._clear_disk_flags()
                 self.own, self.rejoin_index = replace(self.own, is_active=True), log_index
             elif self.own.is_active:
                 self._start_incarnation(self.own.replica_index)

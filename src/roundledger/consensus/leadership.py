@@ -74,7 +74,9 @@ class _Batch(NamedTuple):
     entries: tuple[Entry, ...] | None  # None if they have to be read from disk.
 
 
-@guard_attributes("first_index", "refuses_proposals", "_term", "_next_sequence")
+@guard_attributes(
+    "first_index", "refuses_proposals", "_term", "_next_sequence", "_min_commit_index"
+)
 class Leadership:
     def __init__(
         self, log: Log, own: Incarnation, predecessor_nonce: int, settings: LogSettings
@@ -82,7 +84,9 @@ class Leadership:
         self._log = log
         self._settings = settings
         self._term = log.hard_state.term
-        self.first_index = log.last_index + 1
+        self.first_index = self._min_commit_index = log.last_index + 1
+        # Those of the replicas for which this leader has appended `HOLD_RESTORED`.
+        self._held_nonces: frozenset[int] = frozenset()
         self.progress = {
             replica_index: Progress(self.first_index)
             for replica_index in range(len(log.membership.latest))
@@ -170,6 +174,20 @@ class Leadership:
         if progress.finish_request(sequence):
             progress.is_paused = True
 
+    def hold_restored_log(self, own: Incarnation) -> None:
+        """Nothing commits before the hold, because a committed `REJOIN` clears `is_copy`."""
+        senders = [own, *(item.reply.sender for item in self.progress.values() if item.reply)]
+        senders = [item for item in senders if item.nonce not in self._held_nonces]
+        if self._log.membership.is_restored(senders):
+            self._held_nonces |= {item.nonce for item in senders}
+            copy = next(item for item in senders if item.is_copy)
+            self._append_change(MembershipKind.HOLD_RESTORED, copy.replica_index, copy.nonce)
+            self._min_commit_index = self._log.last_index
+
+    def hold_contradicted_log(self, own: Incarnation) -> None:
+        if all(item.kind is MembershipKind.HOLD_RESTORED for item in self._log.membership.holds):
+            self._append_change(MembershipKind.HOLD_CONTRADICTED, own.replica_index, own.nonce)
+
     def advance_commit_index(self, own: Incarnation) -> None:
         log = self._log
         if log.commit_index == log.last_index:
@@ -177,7 +195,7 @@ class Leadership:
         # No hash detects a `durable_index` that was wrong when it was stored.
         indexes = [min(item.durable_index, item.matched_index) for item in self.progress.values()]
         quorum_index = self._compute_quorum_value(own, log.durable_index, indexes)
-        if quorum_index < self.first_index or quorum_index <= log.commit_index:
+        if quorum_index < self._min_commit_index or quorum_index <= log.commit_index:
             return
         log.commit_index = int(quorum_index)
         for change in log.membership.latest:

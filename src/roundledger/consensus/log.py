@@ -83,6 +83,25 @@ class StoredState:
     outline: Outline = Outline()  # noqa: RUF009 (frozen)
     last_index: int = 0
 
+    def contains(self, position: LogPosition) -> bool:
+        term, log_index = position
+        return log_index <= self.last_index and self.outline.get_term(log_index) == term
+
+
+@dataclass(frozen=True)
+class Provenance:
+    """What a starting replica knows about its `StoredState` from other files."""
+
+    anchor: LogPosition = LOG_START
+    # That of a log which this replica has held, recorded apart from its disk.
+    known_origin: int = UNUSED_NONCE
+    # False only if something proves that this is the replica's first start.
+    may_have_held_log: bool = False
+    # The log is one that it fetched from peers after a start without any.
+    is_new: bool = False
+    # The files are a copy of those that it wrote.
+    is_copy: bool = False
+
 
 @dataclass(frozen=True)
 class Write:

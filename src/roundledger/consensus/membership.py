@@ -22,8 +22,12 @@ class Membership:
             MembershipChange(MembershipKind.REJOIN, replica_index, UNUSED_NONCE)
             for replica_index in range(replica_count)
         ]
+        self.holds: tuple[MembershipChange, ...] = ()
         for change in changes:
-            self.latest[change.replica_index] = change
+            if change.kind.is_hold:
+                self.holds += (change,)
+            else:
+                self.latest[change.replica_index] = change
         self.member_nonces = {
             change.replica_index: change.nonce
             for change in self.latest
@@ -37,7 +41,8 @@ class Membership:
         ]
 
     def __hash__(self) -> int:
-        return hash((self.majority, *self.latest, *self.cold_quorum, *self.member_nonces.items()))
+        members = *self.latest, *self.cold_quorum, *self.member_nonces.items()
+        return hash((self.majority, self.holds, *members))
 
     def is_member(self, incarnation: Incarnation) -> bool:
         return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
@@ -54,6 +59,11 @@ class Membership:
         """
         new_count = sum(item.is_new for item in incarnations)
         return new_count >= self.majority and any(item.has_lost_log for item in incarnations)
+
+    def is_restored(self, incarnations: list[Incarnation]) -> bool:
+        """Return whether copies and new disks may have replaced every holder of an entry."""
+        unproven_count = sum(item.is_copy or item.is_new for item in incarnations)
+        return unproven_count >= self.majority and any(item.is_copy for item in incarnations)
 
     def can_suspend(self, replica_index: int) -> bool:
         return replica_index in self.member_nonces and len(self.member_nonces) > self.majority

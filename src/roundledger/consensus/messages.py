@@ -23,6 +23,15 @@ class MembershipKind(IntEnum):
     REJOIN = 0
     SUSPEND = 1
     CONFIRM_SUSPEND = 2
+    # The two holds change no quorum. They record that the log may lack committed entries.
+    # A majority of the replicas started on copies of their directories, or without them.
+    HOLD_RESTORED = 3
+    # The log's owner has proof that it lacks some.
+    HOLD_CONTRADICTED = 4
+
+    @property
+    def is_hold(self) -> bool:
+        return self >= MembershipKind.HOLD_RESTORED
 
 
 class MembershipChange(Record, frozen=True):
@@ -75,6 +84,8 @@ class Incarnation(Record, frozen=True):
     has_lost_log: bool = False
     # It started without the log, also as a new machine, and has not rejoined or begun the ledger.
     is_new: bool = False
+    # It started on a copy of its directory, which may be old, and has not rejoined since.
+    is_copy: bool = False
 
 
 class _PeerMessage(Message, frozen=True, tag=True, omit_defaults=True):

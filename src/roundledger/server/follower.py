@@ -23,7 +23,7 @@ from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.caching import LruCache
-from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
+from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME, LedgerAnchor
 from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier
 

@@ -32,7 +32,7 @@ from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Una
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
-from roundledger.server.ledger_anchor import ANCHOR_NAME
+from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME
 from roundledger.server.node import NodeContext
 from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, list_cases

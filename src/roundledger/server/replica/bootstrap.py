@@ -14,10 +14,10 @@ from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.protocol.api.nodes import SnapshotRequest
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport
+from roundledger.server.ledger_identity.log_identity import record_loss
+from roundledger.server.ledger_identity.markers import read_anchor
 from roundledger.server.node import NodeContext
-from roundledger.server.replica.log.anchor import read_anchor
 from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
-from roundledger.server.replica.log.loss_marker import record_loss
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.peer_api import COPY_SNAPSHOT
@@ -59,7 +59,7 @@ async def copy_peer_snapshot(
             ]
             disk = context.disk
             with closing(await open_log_store(disk, is_only_copy=False)) as store:
-                await record_loss(disk, store, has_ledger_begun=True)
+                await record_loss(disk, store, may_have_held_log=True)
                 anchor = await asyncio.to_thread(read_anchor, disk)
                 _require_same_history(store.initial_state, anchor, whole, known_origin)
                 await asyncio.to_thread(_store_snapshot, disk, store, reply.data, prefix)
@@ -75,7 +75,7 @@ def _require_same_history(
     own: StoredState, anchor: LogPosition, peer_log: OutlineReply, known_origin: int
 ) -> None:
     outline, shared_index = peer_log.outline, 0
-    if anchor.log_index <= own.last_index and own.outline.get_term(anchor.log_index) == anchor.term:
+    if own.contains(anchor):
         shared_index = min(anchor.log_index, peer_log.last_entry.log_index)
     origins = {known_origin, own.outline.origin, outline.origin} - {UNUSED_NONCE}
     if len(origins) > 1 or own.outline.get_prefix(shared_index) != outline.get_prefix(shared_index):

@@ -1,9 +1,10 @@
 """One replica's view of the others: who leads, whether it may serve, and how to reach them."""
 
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT, Service
+from roundledger.server.ledger_identity.guard import ForkGuard
 from roundledger.server.node import NodeContext
-from roundledger.server.replica.fork_guard import ForkGuard
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.waiting import AbortableCalls, ChangeNotifier
@@ -14,10 +15,12 @@ BRIEF_WAIT_MS = 250
 
 
 class Cluster:
-    def __init__(self, context: NodeContext, log: ReplicatedLog, service: Service) -> None:
+    def __init__(
+        self, context: NodeContext, log: ReplicatedLog, service: Service, state: LedgerState
+    ) -> None:
         self.context = context
         self.log = log
-        self.forks = ForkGuard(context, log)
+        self.forks = ForkGuard(context, log, state)
         self.node_name = NodeRole.REPLICA.format_name(context.node_index)
         self.replica_names = context.run.manifest.list_replica_names()
         self.peer_names = [name for name in self.replica_names if name != self.node_name]

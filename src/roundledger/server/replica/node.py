@@ -14,6 +14,9 @@ from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
+from roundledger.server.ledger_identity.markers import read_origin_marker
+from roundledger.server.ledger_identity.recovery import recover_from_forks
+from roundledger.server.ledger_identity.witnesses import WitnessService
 from roundledger.server.node import NodeContext
 from roundledger.server.referee_orders import list_referee_names
 from roundledger.server.replica import peer_api
@@ -32,7 +35,6 @@ from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.bootstrap import copy_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.fork_recovery import recover_from_forks
 from roundledger.server.replica.key_checks import watch_keys
 from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
@@ -42,11 +44,6 @@ from roundledger.server.replica.leader.related_runs import RelatedRunPoller
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
-from roundledger.server.replica.origin_marker import (
-    is_origin_tracked,
-    read_origin_marker,
-    write_origin_marker,
-)
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.event_logger import EventLogger
@@ -76,8 +73,7 @@ class Replica:
         self.state = snapshot.state
         self._has_snapshot = snapshot.known_link.log_index > 0
         self._context = context
-        self._known_origin = read_origin_marker(context)
-        self._is_origin_tracked = is_origin_tracked(context)
+        self._origin = read_origin_marker(context.node_disk, context.run.run_id)
         self._settings = settings
         self._keys = keys
         self._beacons = beacons
@@ -102,8 +98,7 @@ class Replica:
             log_settings,
             applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
-            known_origin=self._known_origin,
-            is_origin_tracked=self._is_origin_tracked,
+            origin=self._origin,
         )
         peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
         self._handover = Handover(
@@ -115,7 +110,7 @@ class Replica:
             min_margin_ms=compute_batching_ms(self.state),
         )
         signatures = SignatureCache(run, self.state)
-        cluster = self._cluster = Cluster(context, self.log, self.service)
+        cluster = self._cluster = Cluster(context, self.log, self.service, self.state)
         checker = self._checker = StateChecker(snapshot, cluster, context.disk)
         history = self._history = HistoryStore(context, cluster, checker)
         applier = self.applier = Applier(
@@ -141,6 +136,7 @@ class Replica:
         self._verdicts = VerdictNoticeService(
             keys, cluster, applier, self._certificates.derive_finalization
         )
+        self._witnesses = WitnessService(cluster, applier, self._notices.get_notice)
         self._browsing = BrowsingService(
             self.log, applier, history, self._liveness.presence, voided
         )
@@ -149,13 +145,13 @@ class Replica:
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
-        self._guard_client_endpoints()
+        cluster.forks.guard_endpoints(self.service)
 
     async def run(self) -> None:
         interval_entries = self._settings.snapshot_interval_entries
         if not self._has_snapshot:
             snapshot = await copy_peer_snapshot(
-                self._context, self._cluster.peer_names, interval_entries, self._known_origin
+                self._context, self._cluster.peer_names, interval_entries, self._origin.origin
             )
             if snapshot:
                 self._assemble_parts(snapshot)
@@ -240,9 +236,9 @@ class Replica:
         }
 
     async def _record_origin(self) -> None:
-        if not (self._known_origin and self._is_origin_tracked):
+        if not (self._origin.origin and self._origin.is_tracked):
             await self._cluster.role_changes.wait_until(self.log.is_available, None)
-            await write_origin_marker(self._context, self.log.origin)
+            await self._cluster.forks.record_origin()
 
     async def _publish_state(self) -> None:
         while True:
@@ -250,16 +246,6 @@ class Replica:
             if self._is_serving():
                 for listener in self._context.ledger_listeners:
                     listener(self.state)
-
-    def _guard_client_endpoints(self) -> None:
-        for name, binding in self.service.bindings.items():
-            route = binding.endpoint.route
-            if (
-                route
-                and route.role is NodeRole.REPLICA
-                and binding.endpoint is not reads.GET_STATUS
-            ):
-                self.service.bindings[name] = self._cluster.forks.guard_binding(binding)
 
     async def _propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         # A follower proposes only to a ledger that contains its anchor.
@@ -321,6 +307,7 @@ class Replica:
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
         self._notices.bind_endpoints(self.service)
+        self._witnesses.bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
         self._invite_counts.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)

@@ -9,6 +9,7 @@ from roundledger.protocol.checksums import CheckedReply
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
@@ -81,7 +82,7 @@ class FeedService:
         if leader_name is None or not log.is_available():
             raise self._cluster.build_stall_error()
         # A lagging follower would advance its anchor on a ledger that the others reject.
-        self._cluster.forks.require_no_fork()
+        self._cluster.forks.require_activity(Activity.READ)
         entries = await self._read_range(first_index, position.log_index) if first_index else ()
         return nodes.FollowReply(
             position, entries, leader_name, term, self._checker.get_confirmed_check()

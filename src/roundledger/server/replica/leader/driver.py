@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.consensus.status import ReplicaState
 from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
@@ -30,8 +30,9 @@ from roundledger.protocol.entries import (
     Seal,
 )
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rules import LATEST_REVISION
+from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
@@ -121,6 +122,13 @@ class Leader:
     async def _commit_request(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         planner = await self._wait_for_planner()
         state = self._applier.state
+        try:
+            self._cluster.forks.check_command(request.command)
+        except RejectedCommandError as error:
+            if isinstance(request.command, ApplyOrder):
+                raise InvalidRequestError(str(error)) from error
+            # Any other sender would drop a rejected proposal, but the hold may end.
+            raise UnavailableError(str(error)) from error
         try:
             # The request may meanwhile have taken effect through another replica.
             check_request(state, request.command, self._node_names)
@@ -246,8 +254,14 @@ class Leader:
 
     async def _run_plan(self, planner: Planner) -> None:
         self._has_input.clear()
-        now_ms = get_monotonic_ms()
-        if needs_revision(self._applier.state):
+        now_ms, is_revision_due = get_monotonic_ms(), needs_revision(self._applier.state)
+        if not is_revision_due and (cause := self._cluster.forks.explain_refusal(Activity.ADVANCE)):
+            blocker = Blocker(str(self._cluster.forks.judge_ledger()), cause)
+            planner.round_blocker = planner.finality_blocker = blocker
+            planner.record_outage()
+            await wait_for_event(self._has_input, CLOCK_INTERVAL_MS)
+            return
+        if is_revision_due:
             planned: Sequence[Command] = [ActivateRevision(LATEST_REVISION)]
         else:
             planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
@@ -267,8 +281,11 @@ class Leader:
     async def _commit_plan(self, planner: Planner, commands: Sequence[Command]) -> None:
         """Return once `commands` are applied or the term has ended. The planner repeats none."""
         state, last_index, start_ms = self._applier.state, None, get_monotonic_ms()
+        holds = self._log.holds
         while self._log.term == planner.leadership_id and self._log.is_leader:
             if last_index is None:
+                if self._log.holds != holds:  # The plan is from before that hold.
+                    self._log.yield_leadership()
                 with suppress(UnavailableError):  # Too many entries await the disk.
                     last_index = self._append_commands(planner, commands)
             elif state.log_index >= last_index:

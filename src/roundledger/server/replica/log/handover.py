@@ -8,6 +8,7 @@ from statistics import median_low
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, Transport
 from roundledger.server.replica.log import endpoints
@@ -39,6 +40,8 @@ TRANSFER_TIMEOUT_MS = 1_000
 MIN_CONNECTION_DELAY_MS = 3_000
 # A probe of a connection makes two round trips.
 CONNECTION_TIMEOUT_MS = 2 * PING_TIMEOUT_MS
+# Longer than the probes need to notice that a connection works again.
+MAX_DISCONNECTED_MS = 3_000
 
 logger = logging.getLogger(__name__)
 
@@ -69,10 +72,27 @@ class Handover:
         async with asyncio.TaskGroup() as tasks:
             if self._peer_names:
                 tasks.create_task(self._watch_connections())
+                tasks.create_task(self._yield_while_disconnected())
             while True:
                 await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
                 if self._peer_names:
                     await self._watch_term(self._log.term)
+
+    def _list_connection_states(self) -> list[bool]:
+        return list(map(self._log.router.is_connected, self._log.list_unsuspended_indexes()))
+
+    async def _yield_while_disconnected(self) -> None:
+        """Reports, forwarded requests and state checks need direct calls in both directions."""
+        majority, disconnected_ms = compute_majority(len(self._peer_names) + 1), 0
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+            is_connected = (
+                not self._log.is_leader or sum(self._list_connection_states()) >= majority
+            )
+            disconnected_ms = 0 if is_connected else disconnected_ms + PROBE_INTERVAL_MS
+            if disconnected_ms >= MAX_DISCONNECTED_MS:
+                logger.warning("yielding: no majority has direct connections with this leader")
+                self._log.yield_leadership()
 
     async def _watch_connections(self) -> None:
         """A follower that cannot call its leader serves nobody, and some reads need two replies."""
@@ -82,7 +102,7 @@ class Handover:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
             if get_monotonic_ms() - handover_ms > 2 * MAX_TENURE_MS:
                 delay_ms = MIN_CONNECTION_DELAY_MS
-            is_broken = log.is_ready_leader() and log.has_broken_connection()
+            is_broken = log.is_ready_leader() and not all(self._list_connection_states())
             broken_ms = broken_ms + PROBE_INTERVAL_MS if is_broken else 0
             if broken_ms < delay_ms:
                 continue
@@ -100,7 +120,7 @@ class Handover:
         )
         best_count, best_index = max(zip(counts, self._peer_names, strict=True))
         # Measured last, so that a connection that has just recovered causes no handover.
-        own_count = await self._log.count_connections(CONNECTION_TIMEOUT_MS)
+        own_count = await self._log.router.count_connections(CONNECTION_TIMEOUT_MS)
         return best_index if best_count > own_count else None
 
     async def _fetch_connection_count(self, name: str) -> int:
@@ -208,7 +228,7 @@ class Handover:
         return endpoints.LatencyReply(latency_ms)
 
     async def _report_connections(self, _: Empty) -> endpoints.ConnectionsReply:
-        peer_count = await self._log.count_connections(CONNECTION_TIMEOUT_MS)
+        peer_count = await self._log.router.count_connections(CONNECTION_TIMEOUT_MS)
         self._require_serving()
         return endpoints.ConnectionsReply(peer_count)
 

@@ -6,12 +6,21 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import takewhile
 
+from msgspec.structs import replace
+
 from roundledger.consensus.core import Consensus
-from roundledger.consensus.messages import Entry, LogPosition
+from roundledger.consensus.leadership import Leadership
+from roundledger.consensus.messages import AppendRequest, Entry, LogPosition
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Transport
-from roundledger.server.replica.log.endpoints import COPY_ENTRIES, CopyReply, CopyRequest
+from roundledger.server.replica.log.endpoints import (
+    COPY_ENTRIES,
+    CopyReply,
+    CopyRequest,
+    OutlineReply,
+    OutlineRequest,
+)
 from roundledger.server.replica.log.pending_reads import PendingReads
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import DamagedRecordError, StorageError
@@ -75,6 +84,30 @@ class LogReader:
         except StorageError as error:
             raise UnavailableError(str(error)) from error
         return CopyReply(tuple(entries))
+
+    async def handle_outline_request(self, request: OutlineRequest) -> OutlineReply:
+        last_index = request.last_index
+        if last_index > self._log.commit_index:
+            raise UnavailableError(f"commit_index={self._log.commit_index} is behind {last_index}")
+        [entry] = await self.read_entries(last_index, last_index, 1)
+        return OutlineReply(self._log.outline.get_prefix(last_index), entry)
+
+    async def add_stored_entries(self, request: AppendRequest) -> AppendRequest:
+        """Complete a leader's request whose entries have left memory."""
+        core, first_index = self._core, request.previous.log_index + 1
+        core.get_leadership(request.term)
+        try:
+            with self._pending_reads.track_read(first_index):
+                entries = await self.read_entries(
+                    first_index, self._log.last_index, self._settings.max_batch_bytes
+                )
+        except UnavailableError:
+            if first_index > self._log.commit_index and isinstance(core.role, Leadership):
+                core.yield_leadership()  # Nothing can commit behind an unreadable entry.
+            raise
+        # Only while the term's leadership lasts are these still the entries after `previous`.
+        core.get_leadership(request.term)
+        return replace(request, entries=tuple(entries))
 
     async def scrub_entries(self) -> None:
         """Read the stored log over and over, so that damage is repaired while copies exist."""

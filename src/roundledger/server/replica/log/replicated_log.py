@@ -2,70 +2,44 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
-from functools import partial
 from random import Random
 from typing import Any
 
-from msgspec.structs import replace
-
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
-from roundledger.consensus.guarded import guard_attributes
-from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import LogDivergedError, StoredState
-from roundledger.consensus.membership import UNUSED_NONCE
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
     Entry,
     Envelope,
-    LogPosition,
     PeerMessage,
     VoteReply,
 )
 from roundledger.consensus.settings import LogSettings
-from roundledger.consensus.status import (
-    LogStatus,
-    explain_commit_delay,
-    explain_conflict,
-    explain_lost_logs,
-    explain_stall,
-)
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transport
+from roundledger.protocol.rpc import CheckedTransport, Service, Transport
+from roundledger.server.ledger_identity.decisions import check_applied_index
+from roundledger.server.ledger_identity.log_identity import LogIdentity
+from roundledger.server.ledger_identity.markers import OriginMarker
 from roundledger.server.replica.log import endpoints
-from roundledger.server.replica.log.anchor import (
-    ANCHOR_FILE_NAME,
-    build_missing_entry_error,
-    read_anchor,
-    save_anchors,
-    write_anchor,
-)
-from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
-from roundledger.server.replica.log.loss_marker import clear_loss, record_loss
-from roundledger.server.replica.log.opening import open_log_store
+from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest
 from roundledger.server.replica.log.pending_reads import PendingReads
-from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
+from roundledger.server.replica.log.read_barrier import ReadIndexes
 from roundledger.server.replica.log.reader import LogReader
-from roundledger.server.replica.log.retries import retry_write
 from roundledger.server.replica.log.routes import MessageRouter
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
+from roundledger.server.replica.log.view import LogView
 from roundledger.storage.disk import Disk, StorageError
-from roundledger.storage.segment import MissingRecordsError
-
-CONNECTION_CHECK_INTERVAL_MS = 500
-# Longer than the probes need to notice that a connection works again.
-MAX_DISCONNECTED_MS = 3_000
 
 logger = logging.getLogger(__name__)
 
 
-@guard_attributes("applied_index", "_snapshot_index", "_has_loss_marker")
-class ReplicatedLog:
+class ReplicatedLog(LogView):
     """One replica of a log of byte strings. Run `run` and iterate `follow` side by side."""
 
     def __init__(
@@ -79,29 +53,24 @@ class ReplicatedLog:
         settings: LogSettings,
         applied_index: int = 0,
         known_commit_index: int = 0,
-        known_origin: int = UNUSED_NONCE,
-        is_origin_tracked: bool = True,
+        origin: OriginMarker = OriginMarker(),  # noqa: B008 (immutable)
     ) -> None:
         """`applied_index` is the index of the owner's snapshot. `known_commit_index` is an index
-        that an earlier process applied, if that is later. `known_origin` is as in `Consensus`.
-        Unless `is_origin_tracked`, an earlier process may have held a log without recording that.
+        that an earlier process applied, if that is later.
 
         `random` draws the nonce, so it must not repeat the values of an earlier start.
         """
         self._replica_index = replica_index
         self._replica_count = replica_count
-        self._disk = disk
         self._transport = CheckedTransport(transport)
         self._random = random
         self._settings = settings
-        self._known_origin = known_origin
-        self._may_have_held_log = bool(known_origin) or not is_origin_tracked
-        self._has_loss_marker = False
+        self._identity = LogIdentity(disk, origin, is_only_copy=replica_count == 1)
         self.applied_index = applied_index
         self._snapshot_index = max(applied_index, known_commit_index)
         # An idle core answers for the properties until `run` has read the disk.
         self._core = Consensus(replica_index, replica_count, StoredState(), settings, random)
-        self._reader: LogReader | None = None
+        self._reader = None
         self._tasks = asyncio.TaskGroup()
         self._write_lock = asyncio.Lock()
         self._has_requests = asyncio.Event()
@@ -109,11 +78,13 @@ class ReplicatedLog:
         self._has_flushed = asyncio.Event()
         self._changed = asyncio.Event()
         self._published_state: tuple[object, ...] = ()
-        self._read_error: str | None = None
+        self._read_error = None
         self._pending_reads = PendingReads(settings.hanging_disk_timeout_ms)
         self._fatal_error: RoundledgerError | None = None
-        self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
-        self._router = MessageRouter(
+        self._read_indexes = ReadIndexes(
+            lambda: self._core, self._transport, service, settings, self._request_flush
+        )
+        self.router = MessageRouter(
             replica_index,
             replica_count,
             self._transport,
@@ -121,127 +92,9 @@ class ReplicatedLog:
             settings.peer_timeout_ms,
             self._handle_message,
         )
-        service.bind(endpoints.GET_READ_INDEX, self._handle_read_index)
         service.bind(endpoints.COPY_ENTRIES, self._handle_copy_request)
         service.bind(endpoints.GET_OUTLINE, self._handle_outline_request)
         service.bind(endpoints.DESCRIBE_LOG, self._handle_description_request)
-
-    @property
-    def term(self) -> int:
-        return self._core.term
-
-    @property
-    def leader_index(self) -> int | None:
-        return self._core.leader_index
-
-    @property
-    def is_leader(self) -> bool:
-        return isinstance(self._core.role, Leadership)
-
-    @property
-    def commit_index(self) -> int:
-        return self._core.log.commit_index
-
-    @property
-    def last_index(self) -> int:
-        return self._core.log.last_index
-
-    @property
-    def uncopied_entry_count(self) -> int:
-        return self._reader.uncopied_entry_count if self._reader else 0
-
-    @property
-    def has_rejoined(self) -> bool:
-        """Whether this process has stored and applied the log up to its own `REJOIN` entry."""
-        core = self._core
-        is_active = core.own.is_active and not self._has_loss_marker
-        return is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
-
-    @property
-    def has_begun_ledger(self) -> bool:
-        return self._core.has_begun_ledger
-
-    @property
-    def origin(self) -> int:
-        return self._core.log.outline.origin
-
-    @property
-    def nonce(self) -> int:
-        return self._core.own.nonce
-
-    def list_member_nonces(self) -> list[int]:
-        """A leader omits the processes that have not shown in its term that they are active."""
-        core = self._core
-        if isinstance(core.role, Leadership):
-            return core.role.list_active_nonces(core.own)
-        return list(core.log.membership.member_nonces.values())
-
-    def describe_conflict(self) -> str | None:
-        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
-        return explain_conflict(indexes) if indexes else None
-
-    def build_description(self) -> endpoints.LogDescription:
-        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
-        return endpoints.LogDescription(self._core.log.outline, self.last_index, tuple(indexes))
-
-    def describe_commit_delay(self) -> str:
-        return explain_commit_delay(self._core.get_health(get_monotonic_ms()), self.commit_index)
-
-    def describe_lost_logs(self) -> str | None:
-        """Return the cause if replicas without their logs keep a leader from being elected."""
-        indexes = self._core.list_lost_indexes()
-        return explain_lost_logs(indexes) if indexes and self.leader_index is None else None
-
-    def list_unsuspended_indexes(self) -> list[int]:
-        return self._core.log.membership.cold_quorum
-
-    def has_broken_connection(self) -> bool:
-        return not all(map(self._router.is_connected, self.list_unsuspended_indexes()))
-
-    async def count_connections(self, timeout_ms: int) -> int:
-        return await self._router.count_connections(timeout_ms)
-
-    def find_rejoin_nonce(self, log_index: int) -> int:
-        return self._core.log.outline.find_rejoin_nonce(log_index)
-
-    def get_term(self, log_index: int) -> int:
-        return self._core.log.outline.get_term(log_index)
-
-    def is_available(self) -> bool:
-        """Return whether this replica has rejoined, caught up and lately heard from a quorum.
-
-        It reads the clock, so it is also right in the first callback after a process pause.
-        """
-        return (
-            self._reader is not None
-            and self.has_rejoined
-            and self._describe_read_failure() is None
-            and self._core.has_quorum_contact(get_monotonic_ms())
-        )
-
-    def is_ready_leader(self) -> bool:
-        """Return whether this replica leads, is available and has applied all earlier terms."""
-        role = self._core.role
-        is_current = isinstance(role, Leadership) and self.applied_index >= role.first_index
-        return is_current and self.is_available()
-
-    def get_status(self) -> LogStatus:
-        replicas = self._core.get_health(get_monotonic_ms())
-        is_available = self.is_available()
-        waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
-        if not is_available:
-            stall_reason = self.describe_conflict() or self.describe_lost_logs() or stall_reason
-        return LogStatus(
-            self._replica_index,
-            self.term,
-            self.leader_index,
-            self.commit_index,
-            self.last_index,
-            is_available,
-            () if is_available else waiting_for,
-            None if is_available else self._describe_read_failure() or stall_reason,
-            replicas,
-        )
 
     def wait_for_change(self) -> Coroutine[Any, Any, object]:
         """Wait for a new term, leader, availability, commit index or applied index."""
@@ -257,6 +110,13 @@ class ReplicatedLog:
         self._has_requests.set()
         self._has_changes.set()
         return last_index
+
+    def hold_contradicted_log(self) -> int:
+        """Append `HOLD_CONTRADICTED` as the leader. Return an index that covers that entry."""
+        with self._stop_at_corruption():
+            self._core.get_leadership(self.term).hold_contradicted_log(self._core.own)
+            self._flush_core()
+        return self.last_index
 
     def yield_leadership(self) -> None:
         self._core.yield_leadership()
@@ -340,56 +200,41 @@ class ReplicatedLog:
 
     async def run(self) -> None:
         """Replicate until cancelled, or raise `LogDivergedError` or `CorruptMemoryError`."""
-        is_only_copy = self._replica_count == 1
-        anchor = await asyncio.to_thread(read_anchor, self._disk)
+        store, provenance = await self._identity.open_log(self._snapshot_index)
+        settings, identity = self._settings, self._identity
+
+        def rewrite_state_file() -> None:
+            """Appends can outlast the ability to replace a file, which every `REJOIN` needs."""
+            store.needs_state_file = True
+            core.log.request_write()
+            self._has_changes.set()
+
         try:
-            store = await open_log_store(
-                self._disk,
-                is_only_copy=is_only_copy,
-                synced_index=anchor.log_index if is_only_copy else 0,
-            )
-        except MissingRecordsError as error:
-            raise build_missing_entry_error(anchor) from error
-        try:
-            # The first read may have failed in an outage, whose end `open_log_store` has awaited.
-            if not anchor.log_index and store.initial_state.last_index:
-                anchor = await asyncio.to_thread(read_anchor, self._disk)
-            if is_only_copy:
-                self._require_snapshot_entries(store.initial_state.last_index)
-            self._require_known_origin(store.initial_state.outline.origin)
-            self._has_loss_marker = await record_loss(self._disk, store, self._may_have_held_log)
-            self._core = Consensus(
-                self._replica_index,
-                self._replica_count,
-                store.initial_state,
-                self._settings,
-                self._random,
-                anchor,
-                self._known_origin,
-                is_new=self._has_loss_marker,
-                may_have_held_log=self._may_have_held_log,
-            )
-            if is_only_copy and not self._core.log.contains(anchor):
-                raise build_missing_entry_error(anchor)
+            indexes = self._replica_index, self._replica_count
+            core = Consensus(*indexes, store.initial_state, settings, self._random, provenance)
+            self._core = core
             reader = LogReader(
-                self._core,
+                core,
                 store,
                 self._transport,
-                self._settings,
+                settings,
                 self._write_lock,
                 self._snapshot_index,
                 self._pending_reads,
             )
             async with self._tasks:
-                self._tasks.create_task(self._write_changes(store))
-                self._tasks.create_task(self._send_requests())
-                self._tasks.create_task(self._read_indexes.run())
-                self._tasks.create_task(self._router.run())
-                self._tasks.create_task(self._yield_while_disconnected())
-                self._tasks.create_task(self._clear_loss_marker())
-                self._tasks.create_task(reader.scrub_entries())
-                if not is_only_copy:
-                    self._tasks.create_task(self._save_anchors(store))
+                for coroutine in (
+                    self._write_changes(store),
+                    self._send_requests(),
+                    self._read_indexes.run(),
+                    self.router.run(),
+                    reader.scrub_entries(),
+                    identity.claim_directory(core, self._wait_for_flush, self._publish_changes),
+                    identity.save_anchors(
+                        core, settings.hanging_disk_timeout_ms, rewrite_state_file
+                    ),
+                ):
+                    self._tasks.create_task(coroutine)
                 self._reader = reader
                 try:
                     await self._send_ticks()
@@ -399,57 +244,6 @@ class ReplicatedLog:
             raise errors.exceptions[0] from None
         finally:
             store.close()
-
-    async def _save_anchors(self, store: LogStore) -> None:
-        def rewrite_state_file() -> None:
-            """Appends can outlast the ability to replace a file, which every `REJOIN` needs."""
-            store.needs_state_file = True
-            self._core.log.request_write()
-            self._has_changes.set()
-
-        find_anchor, timeout_ms = (
-            self._core.log.find_next_anchor,
-            self._settings.hanging_disk_timeout_ms,
-        )
-        await save_anchors(self._disk, find_anchor, timeout_ms, rewrite_state_file)
-
-    async def _yield_while_disconnected(self) -> None:
-        """Reports, forwarded requests and state checks need direct calls in both directions."""
-        disconnected_ms = 0
-        while True:
-            await asyncio.sleep(CONNECTION_CHECK_INTERVAL_MS / 1000)
-            membership = self._core.log.membership
-            connected_count = sum(map(self._router.is_connected, membership.cold_quorum))
-            if not self.is_leader or connected_count >= membership.majority:
-                disconnected_ms = 0
-            elif (
-                disconnected_ms := disconnected_ms + CONNECTION_CHECK_INTERVAL_MS
-            ) >= MAX_DISCONNECTED_MS:
-                logger.warning("yielding: no majority has direct connections with this leader")
-                self.yield_leadership()
-
-    async def _clear_loss_marker(self) -> None:
-        if self._has_loss_marker:
-            while not self._core.own.is_active:
-                await self._wait_for_flush()
-            await clear_loss(self._disk)
-            self._has_loss_marker = False
-            self._publish_changes()
-
-    def _require_known_origin(self, origin: int) -> None:
-        if origin and self._known_origin not in (UNUSED_NONCE, origin):
-            raise ConfigurationError(
-                f"the data directory holds a log of origin {origin:014x}, but this replica has "
-                f"held one of origin {self._known_origin:014x}: start it on that data directory, "
-                "or delete origin.* in its node directory to use this one"
-            )
-
-    def _require_snapshot_entries(self, last_index: int) -> None:
-        if last_index < self._snapshot_index:
-            raise LogDivergedError(
-                f"the log ends at index {last_index}, but index {self._snapshot_index} was "
-                "applied before: restore the replicas' log directories"
-            )
 
     @contextmanager
     def _stop_at_corruption(self) -> Iterator[None]:
@@ -463,6 +257,11 @@ class ReplicatedLog:
         self._has_flushed.clear()
         await self._has_flushed.wait()
 
+    async def _request_flush(self, is_done: Callable[[], bool]) -> None:
+        self._has_requests.set()
+        while not is_done():
+            await self._wait_for_flush()
+
     def _get_reader(self) -> LogReader:
         if self._reader is None:
             raise UnavailableError("the replicated log is not running")
@@ -475,7 +274,7 @@ class ReplicatedLog:
         await asyncio.sleep(tick_seconds * self._random.random())
         while self._fatal_error is None:
             if self._core.own.is_active:
-                self._require_snapshot_entries(self._core.rejoin_index - 1)
+                check_applied_index(self._core.rejoin_index - 1, self._snapshot_index)
             self._pending_reads.advance_time(self._settings.heartbeat_interval_ms)
             if self.is_leader and self._replica_count > 1 and self._pending_reads.describe_hang():
                 self._core.yield_leadership()
@@ -483,10 +282,6 @@ class ReplicatedLog:
             self._flush_core()
             await asyncio.sleep(tick_seconds)
         raise self._fatal_error
-
-    def _describe_read_failure(self) -> str | None:
-        """Heartbeats need no disk, so they do not show that a state or a follower stands still."""
-        return self._read_error or self._pending_reads.describe_hang()
 
     async def _send_requests(self) -> None:
         """Send the proposals and read barriers of one pass of the event loop together."""
@@ -504,10 +299,7 @@ class ReplicatedLog:
                     if not (write := self._core.begin_write()):
                         continue
                     await asyncio.to_thread(store.write, write)
-                if self._replica_count == 1 and write.entries:
-                    # Not as a failed write, whose retry would first truncate the anchored entries.
-                    last = LogPosition(write.entries[-1].term, write.state.last_index)
-                    await retry_write(ANCHOR_FILE_NAME, partial(write_anchor, self._disk, last))
+                await self._identity.anchor_write(write)
                 self._core.end_write(True, get_monotonic_ms())
                 self._flush_core()
             except StorageError as error:
@@ -558,8 +350,8 @@ class ReplicatedLog:
         message = envelope.message
         try:
             if envelope.needs_stored_entries and isinstance(message, AppendRequest):
-                message = await self._add_stored_entries(message)
-            result = await self._router.send_message(envelope.target_index, message)
+                message = await self._get_reader().add_stored_entries(message)
+            result = await self.router.send_message(envelope.target_index, message)
             for reply in result.replies:
                 self._receive_message(reply)
         except RequestError:
@@ -567,45 +359,6 @@ class ReplicatedLog:
                 require_intact_entries(message.entries)
             self._core.report_lost(envelope)
         self._flush_core()
-
-    async def _add_stored_entries(self, request: AppendRequest) -> AppendRequest:
-        first_index = request.previous.log_index + 1
-        self._core.get_leadership(request.term)
-        try:
-            with self._pending_reads.track_read(first_index):
-                entries = await self._get_reader().read_entries(
-                    first_index, self.last_index, self._settings.max_batch_bytes
-                )
-        except UnavailableError:
-            if first_index > self.commit_index and self.is_leader:
-                self._core.yield_leadership()  # Nothing can commit behind an unreadable entry.
-            raise
-        # Only while the term's leadership lasts are these still the entries after `previous`.
-        self._core.get_leadership(request.term)
-        return replace(request, entries=tuple(entries))
-
-    async def _fetch_read_index(self) -> int:
-        if self.leader_index is None or self.is_leader:
-            reply = await self._handle_read_index(Empty())
-        else:
-            reply = await self._transport.call(
-                NodeRole.REPLICA.format_name(self.leader_index),
-                endpoints.GET_READ_INDEX,
-                Empty(),
-                timeout_ms=self._core.timer.contact_timeout_ms,
-            )
-        return reply.commit_index
-
-    async def _handle_read_index(self, _: Empty) -> ReadIndexReply:
-        term = self.term
-        leadership = self._core.get_leadership(term)
-        # Until the term's first entry commits, earlier commits may be unknown to this leader.
-        read_index = max(self.commit_index, leadership.first_index)
-        sequence = leadership.request_heartbeat()
-        self._has_requests.set()
-        while not self._core.get_leadership(term).is_confirmed(self._core.own, sequence):
-            await self._wait_for_flush()
-        return ReadIndexReply(read_index)
 
     async def _handle_message(self, request: MessageRequest) -> MessageReply:
         message = request.message
@@ -619,15 +372,11 @@ class ReplicatedLog:
         with self._stop_at_corruption():
             return await self._get_reader().handle_copy_request(request)
 
-    async def _handle_description_request(self, _: Empty) -> endpoints.LogDescription:
-        return self.build_description()
-
     async def _handle_outline_request(
         self, request: endpoints.OutlineRequest
     ) -> endpoints.OutlineReply:
-        last_index = request.last_index
-        if last_index > self.commit_index:
-            raise UnavailableError(f"commit_index={self.commit_index} is behind {last_index}")
         with self._stop_at_corruption():
-            [entry] = await self._get_reader().read_entries(last_index, last_index, 1)
-        return endpoints.OutlineReply(self._core.log.outline.get_prefix(last_index), entry)
+            return await self._get_reader().handle_outline_request(request)
+
+    async def _handle_description_request(self, _: Empty) -> endpoints.LogDescription:
+        return self.build_description()

@@ -18,9 +18,9 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.ledger_identity.markers import ANCHOR_FILE_NAME
 from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME
 from roundledger.server.replica.log.endpoints import DESCRIBE_LOG, LogDescription
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, load_snapshot

@@ -1,4 +1,4 @@
-"""Keeps clients from a ledger that the aggregators contradict, and reports lost or forked logs.
+"""Gathers the evidence for the standing of a running replica's ledger, and enforces that standing.
 
 A process is *verified* once it has rejoined a ledger that is known to be no old copy. One such
 process proves nothing later on, because the others may commit without it and then be restored.
@@ -9,29 +9,63 @@ from dataclasses import replace
 from typing import Any, NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_CREDIT, GET_LEDGER_NOTICE
 from roundledger.protocol.api.nodes import FollowRequest, StateCheck
+from roundledger.protocol.api.participation import SUBMIT_ORDER
+from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.protocol.api.restores import PRESENT_CERTIFICATE
 from roundledger.protocol.checksums import is_intact
-from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.entries import ApplyOrder, Command
+from roundledger.protocol.orders import ContinueInPlace
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.rpc import Binding
+from roundledger.protocol.rpc import Binding, Endpoint, NodeRole, Service
+from roundledger.server.ledger_identity import decisions, markers
+from roundledger.server.ledger_identity.decisions import Activity, Standing
 from roundledger.server.node import NodeContext
-from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.log.view import LogView
 from roundledger.server.replica.peer_api import Verification
 from roundledger.server.waiting import ChangeNotifier
+from roundledger.storage.disk import StorageError
 
 # A follower that finds no ledger with its anchor polls every replica in turn, well within this.
 ANCHOR_LIFETIME_MS = 5_000
 REPORT_INTERVAL_MS = 500
 # A proposal waits this long for the aggregators to present their anchors.
 ANCHOR_TIMEOUT_MS = 2_000
+MARKER_RETRY_DELAY_MS = 5_000
 
 
-def _intersects_every_majority(count: int, total_count: int) -> bool:
-    return total_count - count < compute_majority(total_count)
+_ATTESTING_ENDPOINTS = GET_ATTESTATION, GET_LEDGER_NOTICE, GET_CREDIT
+# The leader decides about an order, because the activity depends on its action.
+_READING_POSTS = SUBMIT_ORDER, PRESENT_CERTIFICATE
+
+
+def _classify_endpoint(endpoint: Endpoint[Any, Any]) -> Activity | None:
+    """Return None for the status, and for all but the public endpoints of a replica."""
+    route = endpoint.route
+    if not route or route.role is not NodeRole.REPLICA or endpoint is GET_STATUS:
+        return None
+    if endpoint in _ATTESTING_ENDPOINTS:
+        return Activity.ATTEST
+    is_read = route.method == "GET" or endpoint in _READING_POSTS
+    return Activity.READ if is_read else Activity.ADVANCE
+
+
+def _find_continued_nonce(command: Command) -> int | None:
+    if isinstance(command, ApplyOrder) and isinstance(
+        action := command.order.body.action, ContinueInPlace
+    ):
+        return action.restore.nonce
+    return None
 
 
 class ForkGuard:
-    def __init__(self, context: NodeContext, log: ReplicatedLog) -> None:
+    def __init__(self, context: NodeContext, log: LogView, state: LedgerState) -> None:
+        self._state = state
+        # Those of the `ContinueInPlace` among the ledger's first `_order_count` orders.
+        self._continued_nonces: set[int] = set()
+        self._order_count = 0
         self._context = context
         self._log = log
         # By node name: the latest anchor, if the log lacked it, and when it arrived.
@@ -44,6 +78,34 @@ class ForkGuard:
         self._deadline_ms: int | None = None
         manifest = context.run.manifest
         self._groups = list(map(manifest.list_group_names, range(len(manifest.stripe_groups))))
+
+    def judge_ledger(self) -> Standing:
+        return Standing.FORKED if self._list_contradicting_names() else self._judge_holds()
+
+    def find_restore_nonce(self) -> int | None:
+        """Return the nonce that `ContinueInPlace` must name, if that order would end a hold."""
+        return self._log.holds[-1].nonce if self._judge_holds() is Standing.RESTORED else None
+
+    def explain_refusal(self, activity: Activity) -> str | None:
+        if activity in decisions.PERMITTED_ACTIVITIES[standing := self.judge_ledger()]:
+            return None
+        return decisions.explain_standing(standing, self._list_contradicting_names())
+
+    def require_activity(self, activity: Activity) -> None:
+        """A replica that is not available yet may lack entries, so it judges nothing."""
+        if (cause := self.explain_refusal(activity)) and self._log.is_available():
+            raise UnavailableError(f"this replica is not serving: {cause}")
+
+    def check_command(self, command: Command) -> None:
+        """Raise `RejectedCommandError` if a hold forbids logging `command`."""
+        nonce, standing = _find_continued_nonce(command), self._judge_holds()
+        activity = Activity.ADVANCE if nonce is None else Activity.CONTINUE
+        if activity not in decisions.PERMITTED_ACTIVITIES[standing]:
+            raise RejectedCommandError(decisions.explain_standing(standing, ()))
+        if nonce not in (None, self.find_restore_nonce()):
+            raise RejectedCommandError(
+                f"the order names nonce={nonce}, which is not that of a present restore"
+            )
 
     def observe_poll(self, request: FollowRequest) -> None:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
@@ -89,7 +151,7 @@ class ForkGuard:
         replica_count = len(self._context.run.manifest.replica_keys)
         verified_count = len(self._verified_nonces.intersection(nonces))
         is_verified = (
-            _intersects_every_majority(verified_count, replica_count) or self.is_accepted()
+            decisions.intersects_every_majority(verified_count, replica_count) or self.is_accepted()
         )
         if is_verified and log.is_leader:
             self._verified_nonces.update(nonces)
@@ -99,7 +161,7 @@ class ForkGuard:
         await self._polls.wait_until(
             lambda: self.is_verified() or self.describe_fork(), ANCHOR_TIMEOUT_MS
         )
-        self.require_no_fork()
+        self.require_activity(Activity.READ)
         if not self.is_verified():
             raise UnavailableError(
                 "after a cold start, the ledger takes no request until a majority of each "
@@ -107,16 +169,7 @@ class ForkGuard:
             )
 
     def describe_fork(self) -> str | None:
-        """Return the cause if a majority of a group follows another ledger.
-
-        No round can commit then. Fewer followers must not stop the genuine ledger.
-        """
-        if names := self._list_contradicting_names():
-            return (
-                f"its ledger lacks committed entries that {', '.join(names)} have applied; "
-                "start the replicas on their latest data directories"
-            )
-        return None
+        return self.explain_refusal(Activity.READ)
 
     def describe_conflict(self) -> str | None:
         """Only one side may notice a conflict, and it need not be the side with the right log."""
@@ -134,14 +187,11 @@ class ForkGuard:
         """Return the anchors that the log lacks, if a majority of a group presents such ones."""
         return [self._anchors[name][0] for name in self._list_contradicting_names()]
 
-    def guard_binding(self, binding: Binding[Any, Any]) -> Binding[Any, Any]:
-        async def handle_request(request: object) -> object:
-            self.require_no_fork()
-            reply = await binding.handler(request)
-            self.require_no_fork()  # The handler may have waited for the replica to start serving.
-            return reply
-
-        return replace(binding, handler=handle_request)
+    def guard_endpoints(self, service: Service) -> None:
+        """Call this after the last `bind`."""
+        for name, binding in service.bindings.items():
+            if activity := _classify_endpoint(binding.endpoint):
+                service.bindings[name] = self._guard_binding(binding, activity)
 
     async def report_problems(self) -> NoReturn:
         log, problems = self._log, self._context.problems
@@ -149,18 +199,59 @@ class ForkGuard:
             await asyncio.sleep(REPORT_INTERVAL_MS / 1000)
             if self.is_verified():
                 self._polls.notify()
-            for code, message in (
-                ("ledger_forked", self.describe_fork() if log.is_available() else None),
-                ("ledger_conflict", self.describe_conflict()),
-                ("ledger_missing", log.describe_lost_logs()),
-            ):
+            messages: dict[str, str | None] = dict.fromkeys(Standing)
+            if log.is_available():
+                messages[self.judge_ledger()] = self.explain_refusal(Activity.ADVANCE)
+            messages["ledger_conflict"] = self.describe_conflict()
+            messages["ledger_missing"] = log.describe_lost_logs()
+            for code, message in messages.items():
                 if message:
-                    is_disabling = code == "ledger_forked" or not log.is_available()
-                    problems.report_problem(code, message, is_disabling=is_disabling)
+                    is_disabling = code == Standing.FORKED or not log.is_available()
+                    problems.report_problem(str(code), message, is_disabling=is_disabling)
                 else:
                     problems.clear_problem(code)
 
+    async def record_origin(self) -> None:
+        """Call this once the replica is available."""
+        context, origin = self._context, self._log.origin
+        while disk := context.node_disk:
+            try:
+                await asyncio.to_thread(
+                    markers.write_origin_marker, disk, context.run.run_id, origin
+                )
+            except StorageError:
+                context.problems.report_problem(
+                    "node_directory_failing",
+                    "cannot create origin.* in its node directory, so it could take a failed mount "
+                    "of its data directory for a first start",
+                )
+                await asyncio.sleep(MARKER_RETRY_DELAY_MS / 1000)
+            else:
+                context.problems.clear_problem("node_directory_failing")
+                return
+
+    def _guard_binding(self, binding: Binding[Any, Any], activity: Activity) -> Binding[Any, Any]:
+        async def handle_request(request: object) -> object:
+            self.require_activity(activity)
+            reply = await binding.handler(request)
+            # The handler may have waited for the replica to start serving.
+            self.require_activity(activity)
+            return reply
+
+        return replace(binding, handler=handle_request)
+
+    def _judge_holds(self) -> Standing:
+        if not (holds := self._log.holds):
+            return Standing.GENUINE
+        for order in self._state.orders[self._order_count :]:
+            if isinstance(action := order.body.action, ContinueInPlace):
+                self._continued_nonces.add(action.restore.nonce)
+        self._order_count = len(self._state.orders)
+        return decisions.judge_holds(holds, self._continued_nonces)
+
     def _list_contradicting_names(self) -> list[str]:
+        if not self._anchors:
+            return []
         now_ms = get_monotonic_ms()
         self._anchors = {
             name: (anchor, seen_ms)
@@ -169,11 +260,7 @@ class ForkGuard:
             and is_intact(anchor)
             and not self._contains(anchor)
         }
-        for group in self._groups if self._anchors else ():
-            names = [name for name in group if name in self._anchors]
-            if len(names) >= compute_majority(len(group)):
-                return names
-        return []
+        return decisions.find_contradicting_majority(self._groups, self._anchors)
 
     def _has_first_start_ended(self) -> bool:
         """A new ledger does not wait long for aggregators, which may never have run."""
@@ -191,15 +278,7 @@ class ForkGuard:
         return {name for name, nonce in self._acceptances.items() if nonce == latest_nonce}
 
     def is_accepted(self) -> bool:
-        names = self._list_accepting_names()
-        return all(
-            _intersects_every_majority(len(names.intersection(group)), len(group))
-            for group in self._groups
-        )
-
-    def require_no_fork(self) -> None:
-        if self._log.is_available() and (cause := self.describe_fork()):
-            raise UnavailableError(f"this replica is not serving: {cause}")
+        return decisions.is_accepted_by_groups(self._groups, self._list_accepting_names())
 
     def _contains(self, anchor: StateCheck) -> bool:
         log, log_index = self._log, anchor.log_index

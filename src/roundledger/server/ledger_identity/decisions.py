@@ -1,0 +1,121 @@
+"""The rules that judge a ledger's identity. They read no disk, clock or network."""
+
+from collections.abc import Collection, Sequence
+from enum import Enum, StrEnum, auto
+
+from roundledger.consensus.log import LogDivergedError, Provenance, StoredState
+from roundledger.consensus.membership import UNUSED_NONCE
+from roundledger.consensus.messages import LogPosition, MembershipChange, MembershipKind
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import compute_majority
+from roundledger.server.ledger_identity.markers import ANCHOR_FILE_NAME
+
+
+class Standing(StrEnum):
+    """The values are the codes of the problems that a replica reports."""
+
+    GENUINE = "genuine"
+    # A majority of the replicas started on copies, and the owner has not vouched for those.
+    RESTORED = "ledger_restored"
+    # The replicas have signed a certificate that the ledger lacks. Nothing ends this.
+    CONTRADICTED = "ledger_lacks_certificate"
+    # A majority of an aggregator group has applied entries that the ledger lacks.
+    FORKED = "ledger_forked"
+
+
+class Activity(Enum):
+    # Answer reads, feed followers, and sign again what was final before.
+    READ = auto()
+    # Log the owner's order `ContinueInPlace`.
+    CONTINUE = auto()
+    # Log any other command, or assign work.
+    ADVANCE = auto()
+    # Sign that a state of the ledger is the current one.
+    ATTEST = auto()
+
+
+PERMITTED_ACTIVITIES = {
+    Standing.GENUINE: frozenset(Activity),
+    Standing.RESTORED: frozenset({Activity.READ, Activity.CONTINUE}),
+    Standing.CONTRADICTED: frozenset({Activity.READ}),
+    Standing.FORKED: frozenset[Activity](),
+}
+
+
+def judge_holds(holds: Sequence[MembershipChange], continued_nonces: Collection[int]) -> Standing:
+    """`continued_nonces` are those of the ledger's `ContinueInPlace` orders."""
+    if any(hold.kind is MembershipKind.HOLD_CONTRADICTED for hold in holds):
+        return Standing.CONTRADICTED
+    if holds and holds[-1].nonce not in continued_nonces:
+        return Standing.RESTORED
+    return Standing.GENUINE
+
+
+def explain_standing(standing: Standing, contradicting_names: Sequence[str]) -> str:
+    return {
+        Standing.RESTORED: (
+            "a majority of the replicas started on copies of their data, which may be old, so the "
+            "ledger serves only reads. After a loss, run `roundledger restore`. If the copies are "
+            "of the stopped run's latest state, as after a move, run `roundledger continue`"
+        ),
+        Standing.CONTRADICTED: (
+            "a volunteer holds a certificate that this ledger lacks, so it serves only reads. "
+            "Start the nodes on their latest data directories, or run `roundledger restore`"
+        ),
+        Standing.FORKED: (
+            f"its ledger lacks committed entries that {', '.join(contradicting_names)} have "
+            "applied; start the replicas on their latest data directories"
+        ),
+    }[standing]
+
+
+def intersects_every_majority(count: int, total_count: int) -> bool:
+    return total_count - count < compute_majority(total_count)
+
+
+def find_contradicting_majority(
+    groups: Sequence[Sequence[str]], contradicting_names: Collection[str]
+) -> list[str]:
+    """No round can commit without such a majority. Fewer must not stop the genuine ledger."""
+    for group in groups:
+        names = [name for name in group if name in contradicting_names]
+        if len(names) >= compute_majority(len(group)):
+            return names
+    return []
+
+
+def is_accepted_by_groups(groups: Sequence[Sequence[str]], accepting_names: set[str]) -> bool:
+    """Return whether no group can have a majority that has followed another ledger."""
+    return all(
+        intersects_every_majority(len(accepting_names.intersection(group)), len(group))
+        for group in groups
+    )
+
+
+def check_start(stored: StoredState, provenance: Provenance, *, is_only_copy: bool) -> None:
+    """Raise if a replica must not start on `stored`. With peers, it can repair a short log."""
+    origin, known_origin = stored.outline.origin, provenance.known_origin
+    if origin and known_origin not in (UNUSED_NONCE, origin):
+        raise ConfigurationError(
+            f"the data directory holds a log of origin {origin:014x}, but this replica has "
+            f"held one of origin {known_origin:014x}: start it on that data directory, "
+            "or delete origin.* in its node directory to use this one"
+        )
+    if is_only_copy and not stored.contains(provenance.anchor):
+        raise build_missing_entry_error(provenance.anchor)
+
+
+def check_applied_index(last_index: int, applied_index: int) -> None:
+    """Raise if the whole ledger ends before an entry that an earlier process applied."""
+    if last_index < applied_index:
+        raise LogDivergedError(
+            f"the log ends at index {last_index}, but index {applied_index} was "
+            "applied before: restore the replicas' log directories"
+        )
+
+
+def build_missing_entry_error(anchor: LogPosition) -> LogDivergedError:
+    return LogDivergedError(
+        f"the log lacks the committed entry {anchor.log_index}: restore the log directory, or "
+        f"delete {ANCHOR_FILE_NAME} to continue without it"
+    )

@@ -1,0 +1,139 @@
+"""The files in which a replica records which log it has held. Every function blocks.
+
+| File | Directory | Records |
+|---|---|---|
+| `origin.*` | Node | That it has held the ledger. An empty data directory may be a failed mount |
+| `origin-tracked` | Node | That a missing `origin.*` proves a first start |
+| `log/lost` | Data | That it started without its log, so its entries may be a lagging peer's |
+| `log/anchor` | Data | A committed position, which no restored leader may replace |
+| `log/stamp` | Data | The change time of `log/stamp.N`, which no copy of the directory preserves |
+
+The first three are only names, so a damaged block cannot alter them.
+"""
+
+import logging
+import re
+from contextlib import closing
+from typing import Literal, NamedTuple
+
+from roundledger.consensus.log import LOG_START
+from roundledger.consensus.membership import UNUSED_NONCE
+from roundledger.consensus.messages import LogPosition
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.versions import check_encoded_version
+from roundledger.server.replica.log.store import LOG_DIRECTORY
+from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
+
+# Releases up to 0.2.0 wrote neither this file nor `origin.*`, whether or not the run had begun.
+TRACKING_FILE_NAME = "origin-tracked"
+LOSS_MARKER_NAME = f"{LOG_DIRECTORY}/lost"
+ANCHOR_FILE_NAME = f"{LOG_DIRECTORY}/anchor"
+STAMP_FILE_NAME = f"{LOG_DIRECTORY}/stamp"
+
+logger = logging.getLogger(__name__)
+
+
+class OriginMarker(NamedTuple):
+    # That of the log which this replica has held.
+    origin: int = UNUSED_NONCE
+    is_tracked: bool = True
+
+    @property
+    def may_have_held_log(self) -> bool:
+        return bool(self.origin) or not self.is_tracked
+
+
+class _AnchorFile(Record, frozen=True):
+    format_version: Literal[1]
+    position: LogPosition
+
+
+class _StampFile(Record, frozen=True):
+    format_version: Literal[1]
+    file_name: str
+    # In decimal, because it exceeds `MAX_INTEGER`.
+    change_time_ns: str
+
+
+def read_origin_marker(node_disk: Disk | None, run_id: Digest) -> OriginMarker:
+    if node_disk is None:
+        return OriginMarker()
+    pattern = re.compile(re.escape(_format_origin_prefix(run_id)) + "([0-9a-f]{14})")
+    names = node_disk.list_files()
+    origins = (int(match[1], 16) for match in map(pattern.fullmatch, names) if match)
+    return OriginMarker(next(origins, UNUSED_NONCE), TRACKING_FILE_NAME in names)
+
+
+def write_origin_marker(node_disk: Disk, run_id: Digest, origin: int) -> None:
+    """Call this once the replica is active. Earlier, a crash could leave a marker and no log."""
+    for name in f"{_format_origin_prefix(run_id)}{origin:014x}", TRACKING_FILE_NAME:
+        _create_empty_file(node_disk, name)
+
+
+def has_loss_marker(disk: Disk) -> bool:
+    return LOSS_MARKER_NAME in _list_log_files(disk)
+
+
+def write_loss_marker(disk: Disk) -> None:
+    write_snapshot(disk, LOSS_MARKER_NAME, b"")
+
+
+def read_anchor(disk: Disk) -> LogPosition:
+    try:
+        payload = read_snapshot(disk, ANCHOR_FILE_NAME)
+    except MissingFileError:
+        return LOG_START
+    except StorageError as error:
+        logger.warning("cannot read %s: %s", ANCHOR_FILE_NAME, error)
+        return LOG_START
+    check_encoded_version(ANCHOR_FILE_NAME, payload, _AnchorFile)
+    return decode(payload, _AnchorFile).position
+
+
+def write_anchor(disk: Disk, position: LogPosition) -> None:
+    write_snapshot(disk, ANCHOR_FILE_NAME, encode(_AnchorFile(1, position)))
+
+
+def is_copied_directory(disk: Disk) -> bool:
+    """A damaged stamp counts as a copy. Releases up to 0.3.0 wrote none, which does not."""
+    if STAMP_FILE_NAME not in _list_log_files(disk):
+        return False
+    try:
+        payload = read_snapshot(disk, STAMP_FILE_NAME)
+        check_encoded_version(STAMP_FILE_NAME, payload, _StampFile)
+        stamp = decode(payload, _StampFile)
+        return str(disk.get_change_time_ns(stamp.file_name)) != stamp.change_time_ns
+    except DamagedRecordError:
+        return True
+
+
+def write_stamp(disk: Disk) -> None:
+    """Use a new file each time, because a restore by `rsync` skips the unchanged ones."""
+    prefix = f"{STAMP_FILE_NAME}."
+    suffixes = (name.removeprefix(prefix) for name in _list_log_files(disk))
+    old_numbers = [int(suffix) for suffix in suffixes if suffix.isdecimal()]
+    name = f"{prefix}{max(old_numbers, default=0) + 1}"
+    if len(old_numbers) > 1:
+        # An earlier attempt has failed. `log/stamp` may name its file, so that stays unchanged.
+        old_numbers.sort()
+        name = f"{prefix}{old_numbers.pop()}"
+    _create_empty_file(disk, name)
+    stamp = _StampFile(1, name, str(disk.get_change_time_ns(name)))
+    write_snapshot(disk, STAMP_FILE_NAME, encode(stamp))
+    for number in old_numbers:
+        disk.delete_file(f"{prefix}{number}")
+
+
+def _format_origin_prefix(run_id: Digest) -> str:
+    return f"origin.{run_id.hex()[:16]}."
+
+
+def _list_log_files(disk: Disk) -> list[str]:
+    return [f"{LOG_DIRECTORY}/{name}" for name in disk.list_files(LOG_DIRECTORY)]
+
+
+def _create_empty_file(disk: Disk, name: str) -> None:
+    with closing(disk.open_file(name, create=True)) as file:
+        file.sync()

@@ -1,0 +1,153 @@
+"""What a replica's other parts may know about its log. Nothing here changes the log."""
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.consensus.core import Consensus
+from roundledger.consensus.guarded import guard_attributes
+from roundledger.consensus.leadership import Leadership
+from roundledger.consensus.messages import MembershipChange
+from roundledger.consensus.status import (
+    LogStatus,
+    explain_commit_delay,
+    explain_conflict,
+    explain_lost_logs,
+    explain_stall,
+)
+from roundledger.server.ledger_identity.log_identity import LogIdentity
+from roundledger.server.replica.log import endpoints
+from roundledger.server.replica.log.pending_reads import PendingReads
+from roundledger.server.replica.log.reader import LogReader
+
+
+@guard_attributes("applied_index", "_snapshot_index")
+class LogView:
+    """The queries of `ReplicatedLog`, which owns and updates these fields."""
+
+    applied_index: int
+    _replica_index: int
+    _snapshot_index: int
+    _core: Consensus
+    _identity: LogIdentity
+    # None unless the log is running.
+    _reader: LogReader | None
+    _read_error: str | None
+    _pending_reads: PendingReads
+
+    @property
+    def term(self) -> int:
+        return self._core.term
+
+    @property
+    def leader_index(self) -> int | None:
+        return self._core.leader_index
+
+    @property
+    def is_leader(self) -> bool:
+        return isinstance(self._core.role, Leadership)
+
+    @property
+    def commit_index(self) -> int:
+        return self._core.log.commit_index
+
+    @property
+    def last_index(self) -> int:
+        return self._core.log.last_index
+
+    @property
+    def uncopied_entry_count(self) -> int:
+        return self._reader.uncopied_entry_count if self._reader else 0
+
+    @property
+    def has_rejoined(self) -> bool:
+        """Whether this process has stored and applied the log up to its own `REJOIN` entry."""
+        core = self._core
+        is_active = core.own.is_active and not self._identity.is_marked
+        return is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
+
+    @property
+    def has_begun_ledger(self) -> bool:
+        return self._core.has_begun_ledger
+
+    @property
+    def origin(self) -> int:
+        return self._core.log.outline.origin
+
+    @property
+    def nonce(self) -> int:
+        return self._core.own.nonce
+
+    @property
+    def holds(self) -> tuple[MembershipChange, ...]:
+        """The log's hold entries, also the uncommitted ones."""
+        return self._core.log.membership.holds
+
+    def list_member_nonces(self) -> list[int]:
+        """A leader omits the processes that have not shown in its term that they are active."""
+        core = self._core
+        if isinstance(core.role, Leadership):
+            return core.role.list_active_nonces(core.own)
+        return list(core.log.membership.member_nonces.values())
+
+    def describe_conflict(self) -> str | None:
+        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
+        return explain_conflict(indexes) if indexes else None
+
+    def build_description(self) -> endpoints.LogDescription:
+        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
+        return endpoints.LogDescription(self._core.log.outline, self.last_index, tuple(indexes))
+
+    def describe_commit_delay(self) -> str:
+        return explain_commit_delay(self._core.get_health(get_monotonic_ms()), self.commit_index)
+
+    def describe_lost_logs(self) -> str | None:
+        """Return the cause if replicas without their logs keep a leader from being elected."""
+        indexes = self._core.list_lost_indexes()
+        return explain_lost_logs(indexes) if indexes and self.leader_index is None else None
+
+    def list_unsuspended_indexes(self) -> list[int]:
+        return self._core.log.membership.cold_quorum
+
+    def find_rejoin_nonce(self, log_index: int) -> int:
+        return self._core.log.outline.find_rejoin_nonce(log_index)
+
+    def get_term(self, log_index: int) -> int:
+        return self._core.log.outline.get_term(log_index)
+
+    def is_available(self) -> bool:
+        """Return whether this replica has rejoined, caught up and lately heard from a quorum.
+
+        It reads the clock, so it is also right in the first callback after a process pause.
+        """
+        return (
+            self._reader is not None
+            and self.has_rejoined
+            and self._describe_read_failure() is None
+            and self._core.has_quorum_contact(get_monotonic_ms())
+        )
+
+    def is_ready_leader(self) -> bool:
+        """Return whether this replica leads, is available and has applied all earlier terms."""
+        role = self._core.role
+        is_current = isinstance(role, Leadership) and self.applied_index >= role.first_index
+        return is_current and self.is_available()
+
+    def get_status(self) -> LogStatus:
+        replicas = self._core.get_health(get_monotonic_ms())
+        is_available = self.is_available()
+        waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
+        if not is_available:
+            stall_reason = self.describe_conflict() or self.describe_lost_logs() or stall_reason
+        return LogStatus(
+            self._replica_index,
+            self.term,
+            self.leader_index,
+            self.commit_index,
+            self.last_index,
+            is_available,
+            () if is_available else waiting_for,
+            None if is_available else self._describe_read_failure() or stall_reason,
+            replicas,
+        )
+
+    def _describe_read_failure(self) -> str | None:
+        """Heartbeats need no disk, so they do not show that a state or a follower stands still."""
+        return self._read_error or self._pending_reads.describe_hang()
