@@ -13,6 +13,7 @@ from roundledger.server.aggregator.store.archive import TAIL_BYTES, ObjectInfo, 
 # The time after which the store has synced a write.
 SYNC_DELAY_MS = 1_000
 REPLY_DELAY_MS = 10
+EVICTION_PHASE_MS = 6_000
 
 
 class SimulatedArchive:
@@ -129,3 +130,15 @@ def draw_backup_policy(configuration, random):
 
 def list_backup_faults(configuration):
     return [stop_backup_archive] * configuration.has_backup_archive
+
+
+async def provoke_evictions(simulation):
+    """Show every aggregator a full disk, once some of the finished run's rounds have backups."""
+    await asyncio.sleep(EVICTION_PHASE_MS / 1000)
+    names = [name for name in simulation.node_names if name.startswith("aggregator")]
+    for name in names:
+        simulation.disks[name].get_free_bytes = lambda: 0
+    await asyncio.sleep(EVICTION_PHASE_MS / 1000)
+    for name in names:
+        del simulation.disks[name].get_free_bytes
+    await asyncio.sleep(1)

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from random import Random
 
 from roundledger.consensus.status import ReplicaHealth, ReplicaState
-from tests.simulation.archive import draw_backup_policy, list_backup_faults
+from tests.simulation.archive import draw_backup_policy, list_backup_faults, provoke_evictions
 from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
@@ -33,9 +33,11 @@ class Scenario:
         rules_name = rules_name or Random(f"rules-{seed}").choice(DEFAULT_RULES_NAMES)
         configuration = draw_configuration(random, rules_name)
         configuration = self._feature.adjust_configuration(configuration, random)
-        configuration = draw_backup_policy(configuration, Random(f"backups-{seed}"))
+        backup_random = Random(f"backups-{seed}")
+        configuration = draw_backup_policy(configuration, backup_random)
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
+        self._provokes_evictions = configuration.has_archive and backup_random.random() < 0.4
         self.simulation = Simulation(seed, configuration)
         all_faults = FAULTS + INTERVENTIONS
         fault_count = random.choice([1, 2, 3, 5, 8, len(all_faults)])
@@ -74,6 +76,8 @@ class Scenario:
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
             await simulation.check_progress()
         await simulation.check_completion()
+        if self._provokes_evictions:
+            await provoke_evictions(simulation)
         if self._feature.finish_run:
             await self._feature.finish_run(simulation)
         if has_wrong_value := bool(simulation.monitor.faulty_name):

@@ -202,7 +202,7 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
     if backup_bytes := forecast.backup_bytes_per_day:
         rows["with an archive"] = (
             f"{format_bytes(backup_bytes)} of backups per day, on all aggregators; "
-            "a short disk deletes the oldest"
+            "a short disk deletes the oldest, given a backup_archive or is_archive_replicated"
         )
     if retained_bytes := forecast.retained_update_bytes:
         rows["with retention"] = (

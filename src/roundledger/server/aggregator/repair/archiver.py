@@ -272,19 +272,23 @@ class Archiver:
         key, summary = archive.format_key(number, name), await summarize_object(data)
         if (info := copy.objects.get(key)) and info.summary == summary:
             return info
-        stalled_ms = get_monotonic_ms() - copy.progress_ms
-        info = await archive.client.inspect_object(key)
-        if info is None or info.summary != summary:
-            if (
-                not copy.has_uploaded
-                and stalled_ms < self._peers.get_rank(number) * TAKEOVER_DELAY_MS
-            ):
-                return None
-            if not await self._may_upload(copy, name, info):
-                # The local copy stays. Repair, the pruner or a restart makes the round due again.
-                self._store.unarchived_rounds.discard(number)
-                return None
-            info, copy.has_uploaded = await archive.client.upload_object(key, data, summary), True
+        async with archive.client.lock_key(key):
+            stalled_ms = get_monotonic_ms() - copy.progress_ms
+            info = await archive.client.inspect_object(key)
+            if info is None or info.summary != summary:
+                if (
+                    not copy.has_uploaded
+                    and stalled_ms < self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+                ):
+                    return None
+                if not await self._may_upload(copy, name, info):
+                    # The local copy stays. Repair, the pruner or a restart makes the round due again.
+                    self._store.unarchived_rounds.discard(number)
+                    return None
+                info, copy.has_uploaded = (
+                    await archive.client.upload_object(key, data, summary),
+                    True,
+                )
         copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
         return info
 

@@ -158,28 +158,28 @@ class LedgerCopier:
 
     async def _copy_certificate(self, round_number: int, link_index: int) -> None:
         key = self._objects.format_certificate_key(round_number, link_index)
-        if await self._objects.find_certificate(key) is None:
-            request = CertificateRead(round_number, min_log_index=self._ledger.state.log_index)
-            reply = await self._ledger.call_replica(GET_CERTIFICATE, request)
-            await self._objects.client.write_object(key, encode_checked(reply.certificate))
+        async with self._objects.client.lock_key(key):
+            if await self._objects.find_certificate(key) is None:
+                request = CertificateRead(round_number, min_log_index=self._ledger.state.log_index)
+                reply = await self._ledger.call_replica(GET_CERTIFICATE, request)
+                await self._objects.client.write_object(key, encode_checked(reply.certificate))
 
     async def _copy_entries(
         self, cursor: _Cursor, last_index: int, *, is_paced: bool = False
     ) -> None:
-        while cursor.next_index <= last_index:
-            if segment := await self._objects.find_segment(cursor.next_index):
-                cursor.unverified = segment
-                if is_paced:
-                    request_count = 1 + sum(map(len, segment.entries)) / MEAN_DOWNLOAD_BYTES
-                    rate = self._settings.archive_scrub_requests_per_second
-                    await asyncio.sleep(request_count / rate)
-            else:
-                await self._require_agreement(cursor, last_index)
-                span_end = get_span_start(cursor.next_index) + SPAN_ENTRY_COUNT - 1
-                entries = await self._fetch_entries(cursor.next_index, min(last_index, span_end))
-                segment = LedgerSegment(cursor.next_index, entries)
-                await self._objects.write_segment(segment)
+        objects, rate = self._objects, self._settings.archive_scrub_requests_per_second
+        while (first_index := cursor.next_index) <= last_index:
+            async with objects.client.lock_key(objects.format_segment_key(first_index)):
+                if found := await objects.find_segment(first_index):
+                    segment = cursor.unverified = found
+                else:
+                    await self._require_agreement(cursor, last_index)
+                    span_end = get_span_start(first_index) + SPAN_ENTRY_COUNT - 1
+                    entries = await self._fetch_entries(first_index, min(last_index, span_end))
+                    await objects.write_segment(segment := LedgerSegment(first_index, entries))
             cursor.next_index = segment.last_index + 1
+            if found and is_paced:
+                await asyncio.sleep((1 + sum(map(len, found.entries)) / MEAN_DOWNLOAD_BYTES) / rate)
 
     async def _require_agreement(self, cursor: _Cursor, log_index: int) -> None:
         """Nodes from an old backup must not append their history to the one that they lack."""

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from random import Random
 from typing import NamedTuple, Protocol, TypeVar
+from weakref import WeakValueDictionary
 
 from roundledger.concurrency import compute_by_size, get_monotonic_ms
 from roundledger.protocol.digests import DIGEST_BYTES, hash_object
@@ -140,8 +141,13 @@ class ArchiveClient:
         # By problem code: the latest object that the store refused although it worked.
         self._refused_keys: dict[str, str] = {}
         self._probe_key = f"{context.run.run_id.hex()}/probe-{context.node_index}"
+        self._key_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._probe_lock = asyncio.Lock()
         self.counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
+
+    def lock_key(self, key: str) -> asyncio.Lock:
+        """Return the lock to hold from finding an object absent until it has been written."""
+        return self._key_locks.setdefault(key, asyncio.Lock())
 
     def record_loss(self, key: str, *, is_damaged: bool) -> None:
         self.counters["lost_objects"] += 1
@@ -206,10 +212,11 @@ class ArchiveClient:
 
     async def ensure_object(self, key: str, data: bytes) -> ObjectInfo:
         """Upload the object, unless the store has these bytes already."""
-        summary, info = await summarize_object(data), await self.inspect_object(key)
-        if info and info.summary == summary:
-            return info
-        return await self.upload_object(key, data, summary)
+        async with self.lock_key(key):
+            summary, info = await summarize_object(data), await self.inspect_object(key)
+            if info and info.summary == summary:
+                return info
+            return await self.upload_object(key, data, summary)
 
     async def delete_object(self, key: str) -> None:
         """Versions that stay are only reported, because they must not keep a disk full."""

@@ -79,14 +79,14 @@ class RecoveryObjects:
         self.certificates_prefix = f"{self.prefix}certificates/"
 
     async def find_segment(self, first_index: int) -> LedgerSegment | None:
-        key = self._format_segment_key(first_index)
+        key = self.format_segment_key(first_index)
         segment = decode_checked(
             await self.client.read_object(key, MAX_SEGMENT_BYTES), LedgerSegment
         )
         return segment if segment and segment.entries else None
 
     async def write_segment(self, segment: LedgerSegment) -> None:
-        key = self._format_segment_key(segment.first_index)
+        key = self.format_segment_key(segment.first_index)
         await self.client.write_object(key, encode_checked(segment))
 
     def format_certificate_key(self, round_number: int, link_index: int) -> str:
@@ -159,7 +159,7 @@ class RecoveryObjects:
             return None
         return HeldState(record.commit, StripeState.from_buffers(*parts))
 
-    def _format_segment_key(self, first_index: int) -> str:
+    def format_segment_key(self, first_index: int) -> str:
         return f"{self.prefix}ledger/{first_index:012}"
 
     def _format_state_key(self, stripe_index: int, window: int, name: str) -> str:
