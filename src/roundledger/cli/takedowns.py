@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
@@ -188,6 +189,11 @@ def remove_data(
             f"Not erased: {shards.url}. If another run reads that mirror, run `data exclude` and "
             "`data remove` there before you erase it, or that run can stop."
         )
+    if count and not _has_archive(owner.directory.nodes_path):
+        print_notes(
+            "The aggregators under nodes/ have no archive. If one group then loses every disk, "
+            f"nothing can compute those {count} contributions again, and the run cannot continue."
+        )
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
     issue_order(directory, action, output, as_json)
 
@@ -200,6 +206,15 @@ def _upload_applied_records(owner: Owner) -> None:
     query_cluster(
         owner.directory, lambda session: upload_records(session, owner.run.manifest, sealed)
     )
+
+
+def _has_archive(nodes_path: Path) -> bool:
+    from roundledger.server.config import NodeDirectory
+
+    with suppress(ConfigurationError):
+        configs = [NodeDirectory(path).read_config() for path in nodes_path.glob("aggregator-*")]
+        return bool(configs) and all(config.settings.aggregator.archive for config in configs)
+    return False
 
 
 def _parse_byte_range(text: str) -> range:

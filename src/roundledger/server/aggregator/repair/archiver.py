@@ -282,7 +282,7 @@ class Archiver:
                 ):
                     return None
                 if not await self._may_upload(copy, name, info):
-                    # The local copy stays. Repair, the pruner or a restart makes the round due again.
+                    # The local copy stays until repair, the pruner or a restart makes it due.
                     self._store.unarchived_rounds.discard(number)
                     return None
                 info, copy.has_uploaded = (
