@@ -3,6 +3,7 @@
 A modelled fleet drives the production ledger and audit planner. The colluders pass each other's
 fakes, compute four times faster than any honest host, submit last, and fake only when the cards
 that are still undealt favour them. A key with a fake or a false pass at stake awaits finality.
+A key returns on probation after its first fake, and fakes again while two partners can pass.
 """
 
 import math
@@ -14,6 +15,7 @@ from random import Random
 from statistics import fmean
 
 from benchmarks.reporting import create_parser, print_result
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.audits.pool import TOTAL_SHARE
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.network.runtime import count_usable_cores
@@ -28,7 +30,9 @@ from roundledger.owner.settings import AuditSettings, RunSettings
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind
-from roundledger.protocol.entries import Accept
+from roundledger.protocol.entries import Accept, ActivateRevision
+from roundledger.protocol.probation import ProbationStatus
+from roundledger.protocol.rules import LATEST_REVISION
 from roundledger.protocol.signatures import Signed
 
 HOST_COUNT, COLLUDER_COUNT, DROPOUT_RATE = 600, 30, 0.08
@@ -42,6 +46,8 @@ class CollusionModel(FleetSimulation):
         self.counts, self.has_high_leverage = Counter(), False
         # The share of the duplicate and best-effort audits of a fake that honest auditors finish.
         self.best_effort_share = 1.0
+        # Whether keys on probation fake before the others, while most partners remain.
+        self.prefers_probation = False
         # The round of each finalized fake.
         self.fake_rounds = []
         self._fakes_per_round = fakes_per_round
@@ -50,6 +56,8 @@ class CollusionModel(FleetSimulation):
         self._fakes, self._odds_per_key = [], []
         workload = Workload(HOST_COUNT, dropout_rate=DROPOUT_RATE, auditing_share=1)
         super().__init__(RunSettings(audits=audits).build_policy(), workload, seed)
+        if self.state.revision < LATEST_REVISION:
+            self.apply_command(ActivateRevision(LATEST_REVISION))
         for machine in self.machines[:COLLUDER_COUNT]:
             machine.is_host = False
             machine.execution_ms = COLLUDER_DUTY * self.state.policy.round_ms
@@ -63,10 +71,21 @@ class CollusionModel(FleetSimulation):
     def list_colluders(self) -> list[int]:
         return [index for index in range(COLLUDER_COUNT) if index not in self.state.convictions]
 
+    def _list_passers(self) -> list[int]:
+        return [index for index in range(COLLUDER_COUNT) if index in self.state.active_auditors]
+
+    def _has_partners(self, index: int, passers: list[int]) -> bool:
+        """A key whose probation is pending or active needs two."""
+        needs_two = self.state.audits.get_probation_status(index) is not ProbationStatus.AVAILABLE
+        return len(set(passers) - {index}) > needs_two
+
+    def _can_attack(self) -> bool:
+        passers, get_status = self._list_passers(), self.state.audits.get_probation_status
+        pending = [i for i in range(COLLUDER_COUNT) if get_status(i) is ProbationStatus.PENDING]
+        return any(self._has_partners(i, passers) for i in (*self.list_colluders(), *pending))
+
     def play_attack(self, max_round_count: int) -> None:
-        while (
-            len(self.list_colluders()) > 1 or self._fakes
-        ) and self.state.final_round < max_round_count:
+        while (self._can_attack() or self._fakes) and self.state.final_round < max_round_count:
             self.run_tick()
             round_, round_ms = self.state.open_round, self.state.policy.round_ms
             # An early first header shows the leader a speed that earns the highest weight.
@@ -117,8 +136,8 @@ class CollusionModel(FleetSimulation):
 
     def _is_favourable(self, round_) -> bool:
         """Return whether the colluders' part of the undealt cards is in its top third so far."""
-        deck, colluders, number = round_.audits.deck, self.list_colluders(), round_.round_number
-        if deck is None or round_.has_roster or not self.state.audits.pool.weights:
+        deck, colluders, number = round_.audits.deck, self._list_passers(), round_.round_number
+        if deck is None or not colluders or round_.has_roster or not self.state.audits.pool.weights:
             return False
         own_count = sum(deck.shares.get(i, 0) for i in colluders) * deck.card_count / TOTAL_SHARE
         own_dealt, other_dealt = self._dealt_cards[number, True], self._dealt_cards[number, False]
@@ -135,7 +154,10 @@ class CollusionModel(FleetSimulation):
             exposed = set()
             for fake in filter(None, map(self.state.find_contribution, self._fakes)):
                 exposed |= {fake.header.executor_index, *fake.audits.auditor_indexes}
-            for index in [i for i in hosts if i not in exposed][: self._fakes_per_round]:
+            passers, is_on_probation = self._list_passers(), self.state.audits.is_on_probation
+            fakers = [i for i in hosts if i not in exposed and self._has_partners(i, passers)]
+            fakers.sort(key=lambda index: is_on_probation(index) != self.prefers_probation)
+            for index in fakers[: self._fakes_per_round]:
                 self._fakes.append(Header(headers[index].body.slot, index, FAKE_DIGEST, DIGEST))
                 headers[index] = Signed(self._fakes[-1], SIGNATURE)
                 self.counts["fakes_submitted"] += 1
@@ -146,10 +168,15 @@ def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     model = CollusionModel(audits, options.fakes_per_round, seed)
     model.has_high_leverage = options.high_leverage
+    model.prefers_probation = options.probation_first
     model.run_tick()
     model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
-    totals = Counter(convicted_keys=len(model.state.convictions), rounds=model.state.final_round)
+    totals = Counter(
+        convicted_keys=len(set(list_offenders(model.state))),
+        returned_keys=len(model.state.audits.pardons),
+        rounds=model.state.final_round,
+    )
     return model.counts + totals
 
 
@@ -159,13 +186,14 @@ def main() -> None:
     parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
     parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
     parser.add_argument("--offline", type=int, default=0, help="honest keys that leave at once")
+    parser.add_argument("--probation-first", action="store_true", help="returned keys fake first")
     parser.add_argument("--high-leverage", action="store_true", help="screens select every fake")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:
         results = list(pool.map(partial(run_seed, options), range(options.seeds)))
-    names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "rounds")
+    names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "returned_keys", "rounds")
     total = sum(results, Counter())
     report = {name: fmean(item[name] for item in results) for name in names} | {
         "max_fakes_finalized": max(item["fakes_finalized"] for item in results),

@@ -115,7 +115,7 @@ def test_removal_waits_for_a_recheck_beyond_the_current_batch(monkeypatch):
         with pytest.raises(InvalidRequestError, match="contribution to round 3"):
             await submit_order(cluster, 2, removal)
         cluster.start_node("referee-0")
-        await cluster.wait_for_state(lambda state: 3 in state.audits.rechecked_hosts)
+        await cluster.wait_for_state(lambda state: len(state.audits.rechecked_hosts) == 3)
         await submit_order(cluster, 3, removal)
 
     cluster.loop.run(run_scenario())

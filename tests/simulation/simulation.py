@@ -26,6 +26,7 @@ from tests.simulation.adversaries import PaceDevice
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.backups import watch_backups
+from tests.simulation.checkers.final_audits import check_final_audits
 from tests.simulation.checkers.monitor import Monitor, is_memory_exhausted
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
@@ -261,6 +262,15 @@ class Simulation(SimulatedCluster):
                     lambda key=(index, slot): monitor.timeline.covers_equivocation(*key),
                     f"the conviction of {index} for two headers of {slot}",
                 )
+        await self.wait_for_ledger(
+            lambda: (
+                not (
+                    monitor.timeline.list_due_probations() and monitor.state.rules.grants_probation
+                )
+            ),
+            "the start of every due probation",
+        )
+        await check_final_audits(self)
         await self.wait_for_repair()
 
     async def wait_for_repair(self):

@@ -34,7 +34,7 @@ _SECTIONS = {
         "status": ("status:show_status", "Show progress, and what the run waits for."),
         "revoke": ("orders:revoke_participants", "Bar participants from future rounds."),
         "reinstate": ("orders:reinstate_participants", "Undo a revocation."),
-        "pardon": ("orders:pardon_participants", "Let a convicted key take part again."),
+        "pardon": ("orders:pardon_participants", "End a key's conviction or probation."),
         "confirm-referee": ("referees:confirm_referee", "Vouch for a referee's installation."),
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
@@ -62,7 +62,7 @@ def _format_help() -> str:
     lines = ["Usage: roundledger COMMAND [OPTIONS]", "", _DESCRIPTION]
     for title, commands in _SECTIONS.items():
         lines += ["", f"{title}:"]
-        lines += [f"  {name:<11}{summary}" for name, (_, summary) in commands.items()]
+        lines += [f"  {name:<17}{summary}" for name, (_, summary) in commands.items()]
     return "\n".join([*lines, "", "`roundledger COMMAND --help` lists a command's options."])
 
 

@@ -21,6 +21,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.probation import ProbationStatus
 
 _MIN_FAILURE_LINE_INTERVAL_SECONDS = 10
 _OUTCOME_LINES = {
@@ -36,6 +37,12 @@ _DEPARTURE_LINES = {
     None: "Stopped; repeat the command to continue.",
     Departure.RUN_COMPLETE: "The run is complete.",
     Departure.CONVICTED: "This key is convicted of signing a false result and cannot take part.",
+}
+_PROBATION_LINES = {
+    ProbationStatus.PENDING: "This key signed a false result, and its recent work is removed. "
+    "Check your hardware. It continues by itself, on probation.",
+    ProbationStatus.ACTIVE: "This key is on probation until the owner lifts it: its updates are "
+    "audited twice, it runs no audits, and another false result bans it.",
 }
 
 
@@ -140,6 +147,7 @@ class ParticipantView:
             "outcome": departure or "stopped",
             "credited_rounds": self._progress and self._progress.credited_round_count,
             "final_round": self._progress and self._progress.final_round,
+            "probation": self._progress and self._progress.probation,
             "passed_audits": self._passed_audit_count,
             "challenges": self._challenge_count,
         }
@@ -154,6 +162,8 @@ class ParticipantView:
         if progress.is_revoked != previous.is_revoked:
             change = "revoked" if progress.is_revoked else "reinstated"
             self._print_line(f"The owner has {change} this key.", "yellow")
+        if progress.probation != previous.probation and progress.probation in _PROBATION_LINES:
+            self._print_line(_PROBATION_LINES[progress.probation], "yellow")
         if progress.waiting_for not in (None, previous.waiting_for):
             self._print_line(f"waiting: {progress.waiting_for}", "dim")
         self._activity = self._describe_wait()
@@ -175,6 +185,8 @@ class ParticipantView:
         progress = self._progress or _INITIAL_PROGRESS
         if progress.is_revoked:
             return "waiting: the owner has revoked this key"
+        if progress.probation is ProbationStatus.PENDING:
+            return "waiting: the probation of this key has not started"
         return f"waiting: {progress.waiting_for or 'the next round has not opened'}"
 
     def _format_slot(self, slot: Slot) -> str:

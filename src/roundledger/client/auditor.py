@@ -199,8 +199,9 @@ class Auditor:
         self._context = context
         self._loads = loads
         self._scope = scope
-        # By contribution id, in order of priority.
-        self._audits: dict[int, _Audit] = {}
+        # By contribution id and header, in order of priority. Final audits share one id, and a
+        # replica with a wrong value may have sent another header, to which no answer counts.
+        self._audits: dict[tuple[int, SignedHeader], _Audit] = {}
         self._change_event = asyncio.Event()
         self._unsent_passes: list[tuple[PresentedPass, asyncio.Event]] = []
         self._batch_event = asyncio.Event()
@@ -208,15 +209,11 @@ class Auditor:
     def update_duties(self, duties: Duties) -> None:
         withdrawn_audits, self._audits = self._audits, {}
         for task in duties.audits:
-            # A replica with a wrong value may have sent another header, and no answer to it counts.
-            audit = withdrawn_audits.get(task.contribution_id)
-            if audit and audit.task.header == task.header:
-                del withdrawn_audits[task.contribution_id]
-            else:
-                audit = _Audit(task)
+            key = task.contribution_id, task.header
+            audit = withdrawn_audits.pop(key, None) or _Audit(task)
             audit.task, audit.listed_index = task, duties.position.log_index
             audit.listed_event.set()
-            self._audits[task.contribution_id] = audit
+            self._audits[key] = audit
         for audit in withdrawn_audits.values():
             if audit.worker and audit.is_answering:
                 asyncio.get_running_loop().call_later(ANSWER_GRACE_MS / 1000, audit.worker.cancel)

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.probation import ProbationStatus
 
 
 class Event(Struct, frozen=True, tag=True):
@@ -24,6 +25,7 @@ class ProgressChanged(Event, frozen=True):
     is_revoked: bool
     # Why no round is open, or None.
     waiting_for: str | None
+    probation: ProbationStatus = ProbationStatus.AVAILABLE
 
 
 class SlotStarted(Event, frozen=True):

@@ -50,6 +50,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import HandOver
+from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.replies import EpochSupersededError, InvalidRequestError, NotFoundError
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -243,10 +244,10 @@ class Participant:
         while True:
             duties = await self._fetch_duties(poller, host.held_weights_digest)
             self._report_progress(duties)
-            if duties.is_convicted:
+            if duties.is_convicted and duties.probation is not ProbationStatus.PENDING:
                 await self._await_recomputations()
                 return Departure.CONVICTED
-            if duties.is_run_complete and not duties.disputes:
+            if duties.is_run_complete and not (duties.disputes or duties.is_convicted):
                 self.handover = duties.handover
                 return Departure.RUN_COMPLETE
             priorities.round_seconds = context.resources.round_ms / 1000
@@ -322,6 +323,7 @@ class Participant:
             credited_round_count=duties.credited_round_count,
             is_revoked=duties.is_revoked,
             waiting_for=duties.waiting_for,
+            probation=duties.probation,
         )
         if progress != self._progress:
             self._progress = progress

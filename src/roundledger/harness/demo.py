@@ -16,6 +16,7 @@ from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
@@ -139,7 +140,7 @@ def run_demo(settings: DemoSettings, text: bytes, directory: Path, view: DemoVie
         final_rounds=replay.final_rounds,
         epoch=state.epoch,
         cheating_hosts=sorted(faults),
-        convicted_hosts=sorted(state.convictions),
+        convicted_hosts=sorted(set(list_offenders(state))),
         fakes_signed=result.fakes_signed,
         fakes_finalized=result.fakes_finalized,
         initial_loss=initial_loss,

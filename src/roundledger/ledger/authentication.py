@@ -10,6 +10,7 @@ from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -32,6 +33,8 @@ def iterate_signed_statements(
             yield from ((header, header.body.executor_index) for header in headers)
         case RequestRechecks(rechecks):
             yield from ((item.header, item.header.body.executor_index) for item in rechecks)
+        case RequestFinalAudits(batch):
+            yield from ((item.header, item.header.body.executor_index) for item in batch.targets)
         case entries.RecordPasses(passes):
             yield from ((audit_pass, audit_pass.body.auditor_index) for audit_pass in passes)
         case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):

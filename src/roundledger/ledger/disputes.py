@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.final_audits import discard_settled_audits, has_final_audit
 from roundledger.ledger.audits.pardons import (
     is_pardoned,
     is_replayable,
@@ -10,6 +11,7 @@ from roundledger.ledger.audits.pardons import (
     is_slot_pardoned,
     record_disproved_pass,
 )
+from roundledger.ledger.audits.probation import grant_probation
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -269,7 +271,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         for contribution in _list_contributions(state, header)
     )
     completes_audit |= verdict.reexecution is not None and (
-        has_recheck(state, header) or is_replayable(state, header)
+        has_recheck(state, header) or has_final_audit(state, header) or is_replayable(state, header)
     )
     has_finding = list_convictions(state, command) or _needs_advisory(state, command)
     if not (has_finding or disputes or completes_audit):
@@ -294,10 +296,13 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
             audit_hooks.record_referee_pass(state, contribution)
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
     complete_recheck(state, header, verdict.reexecution == get_claimed_result(header), is_final)
+    discard_settled_audits(state)
     round_ = state.rounds.get(header.slot.round_number)
     disproved = round_.select_influential(contributions) if round_ and is_false else []
     if convictions or disproved:
         apply_convictions(state, convictions, disproved)
+    if any(item.participant_index == header.executor_index for item in convictions):
+        grant_probation(state, header.executor_index)
     for index in false_passers:
         record_disproved_pass(state, index, header.slot)
 

@@ -5,7 +5,9 @@ from typing import cast
 from msgspec.structs import asdict, replace
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.final_audits import discard_settled_audits
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
+from roundledger.ledger.audits.probation import check_inherited_probation, inherit_probation
 from roundledger.ledger.retirement import check_retirement
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
@@ -34,6 +36,7 @@ from roundledger.protocol.orders import (
     Revoke,
     Withdraw,
 )
+from roundledger.protocol.probation import InheritProbation
 from roundledger.protocol.signatures import Signed
 
 
@@ -41,9 +44,10 @@ def refresh_roles(state: LedgerState, participant_index: ParticipantIndex) -> No
     """Bring `active_hosts` and `active_auditors` up to date for one participant."""
     participant = state.participants[participant_index]
     is_barred = participant_index in state.revocations or participant_index in state.convictions
+    is_on_probation = state.audits.is_on_probation(participant_index)
     for members, has_role in (
         (state.active_hosts, participant.is_host),
-        (state.active_auditors, participant.is_auditor),
+        (state.active_auditors, participant.is_auditor and not is_on_probation),
     ):
         if has_role and not is_barred:
             members.add(participant_index)
@@ -70,12 +74,6 @@ def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
     state.participants[invite.participant_index] = Participant(
         enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, audits
     )
-    # Replicas log the inherited probations before any other order.
-    for order in state.orders:
-        if not isinstance(action := order.body.action, Probation):
-            break
-        if action.participant_index == invite.participant_index:
-            audits.probation_count = action.contribution_count
     refresh_roles(state, invite.participant_index)
 
 
@@ -103,6 +101,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         check_pardon(state, action.participant_indexes)
     if isinstance(action, Retire):
         check_retirement(state)
+    if isinstance(action, InheritProbation):
+        check_inherited_probation(state, action.probation)
     if isinstance(action, Resume) and state.is_ending:
         raise RejectedCommandError(
             f"the run was ended with round {state.last_round} and cannot be resumed"
@@ -134,6 +134,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
                 refresh_roles(state, index)
         case Probation(index, contribution_count) if index in state.participants:
             state.participants[index].audits.probation_count = contribution_count
+        case InheritProbation(probation):
+            inherit_probation(state, probation)
         case Pause():
             state.is_paused = True
         case Resume():
@@ -146,6 +148,7 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         case RemoveData() as removal:
             # An export must reach this entry, which justifies the chunks that it lacks.
             state.removal, state.certificate_link = removal, state.link
+            discard_settled_audits(state)
         case Retire():
             state.is_retired = True
         case Withdraw():

@@ -23,7 +23,9 @@ def check_retirement(state: LedgerState) -> None:
     """Raise unless every question about the run's work is settled."""
     if not state.is_run_complete:
         raise RejectedCommandError("the run is not complete; end it, and wait for its last round")
-    if state.disputes or state.suspicions or state.audits.rechecks:
+    audits = state.audits
+    has_rechecks = audits.rechecks or audits.final_ranges or audits.final_audits
+    if state.disputes or state.suspicions or has_rechecks:
         raise RejectedCommandError(
             "a dispute or a recheck is open; try again once a referee has settled it"
         )

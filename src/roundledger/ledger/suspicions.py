@@ -5,18 +5,29 @@ See journal/equivocation-on-a-varying-slot.md.
 """
 
 from roundledger.ledger.admission import Admission, judge_header
-from roundledger.ledger.disputes import check_equivocation, has_varied
+from roundledger.ledger.audits.probation import grant_probation
+from roundledger.ledger.disputes import check_equivocation, has_varied, record_equivocation
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.ledger.takedowns import has_current_exclusions, may_read_removed_data
+from roundledger.ledger.takedowns import (
+    has_current_exclusions,
+    has_removed_data,
+    may_read_removed_data,
+)
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.entries import RecordEquivocation, SuspectEquivocation
+from roundledger.protocol.entries import (
+    RecordEquivocation,
+    RecordUntriedEquivocation,
+    SuspectEquivocation,
+)
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.training.built_ins import BUILT_IN_PROGRAMS
 
 # Bounds the state while no referee runs. The leader adds only slots of non-final rounds beyond it.
 MAX_SUSPICIONS_PER_EXECUTOR = 64
+# Suspicions hold finality for at most this many round lengths in succession.
+TRIAL_TIMEOUT_ROUND_COUNT = 16
 
 
 def uses_suspicions(state: LedgerState) -> bool:
@@ -80,11 +91,14 @@ def build_equivocation_command(
     host = state.participants.get(header.slot.host_index)
     if not uses_suspicions(state) or (host and not host.is_host):
         return RecordEquivocation(proof)
-    # Any other slot may be from a history that a restore has discarded, and has no effect here.
+    if _is_suspected_or_varying(state, proof):
+        return None
     is_real = is_final or _is_assigned_slot(state, header)
     is_real |= _is_missed_slot(state, proof.first, final_base_digest)
-    is_new = not _is_suspected_or_varying(state, proof)
-    return SuspectEquivocation(proof) if is_real and is_new else None
+    if state.rules.grants_probation and (not is_real or has_removed_data(state, header.slot)):
+        return RecordUntriedEquivocation(proof)
+    # Any other slot has no effect here, and without probation a conviction could ban honest clones.
+    return SuspectEquivocation(proof) if is_real else None
 
 
 def exceeds_suspicion_limit(
@@ -107,4 +121,30 @@ def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
 def record_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
     """Its executor's conviction ends it, and so does a variation of its slot."""
     check_suspicion(state, proof)
+    if not state.suspicions:
+        state.audits.suspicion_start_ms = state.time_ms
     state.suspicions.append(proof)
+
+
+def build_untried_command(state: LedgerState, proof: EquivocationProof) -> RecordEquivocation:
+    """Return the conviction for a suspected pair without a trial."""
+    return (RecordUntriedEquivocation if state.rules.grants_probation else RecordEquivocation)(
+        proof
+    )
+
+
+def find_overdue_suspicion(state: LedgerState, time_ms: int) -> RecordUntriedEquivocation | None:
+    """Return what the leader logs when no referee has ended the suspicions in time."""
+    timeout_ms = TRIAL_TIMEOUT_ROUND_COUNT * state.policy.round_ms
+    is_overdue = state.suspicions and time_ms >= state.audits.suspicion_start_ms + timeout_ms
+    if is_overdue and state.rules.grants_probation:
+        return RecordUntriedEquivocation(state.suspicions[0])
+    return None
+
+
+def record_untried_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
+    """The result may vary, so the key is treated as after a false header."""
+    if not state.rules.grants_probation:
+        raise RejectedCommandError("an untried equivocation needs revision 2")
+    record_equivocation(state, proof)
+    grant_probation(state, proof.first.body.executor_index)

@@ -85,6 +85,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.record_verdict(state, command)
         case entries.ConfirmChallenge(challenge):
             disputes.confirm_challenge(state, challenge.body)
+        case entries.RecordUntriedEquivocation(proof):
+            suspicions.record_untried_equivocation(state, proof)
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
         case entries.SuspectEquivocation(proof):

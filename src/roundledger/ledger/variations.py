@@ -1,6 +1,7 @@
 """A slot whose result varies on the referee. The program is at fault, so nobody is convicted."""
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.final_audits import discard_settled_audits
 from roundledger.ledger.audits.rechecks import complete_recheck
 from roundledger.ledger.rollback import remove_varying_slot
 from roundledger.ledger.state import LedgerState, RejectedCommandError
@@ -22,12 +23,14 @@ def record_variation(state: LedgerState, slot: Slot) -> None:
     ]
     suspicions = [item for item in state.suspicions if item.first.body.slot != slot]
     is_open = len(disputes) < len(state.disputes) or len(suspicions) < len(state.suspicions)
+    is_open |= any(i.target.header.body.slot == slot for i in state.audits.final_audits.values())
     if not (records or rechecked or is_open):
         raise RejectedCommandError("the slot is already settled")
     for header in rechecked:
         complete_recheck(state, header, is_correct=False)
     state.disputes, state.suspicions = disputes, suspicions
     state.variations.append(Variation(state.log_index, slot))
+    discard_settled_audits(state)
     for contribution in records:
         contribution.finding, contribution.unconfirmed_challenges = Finding.VARYING, ()
         audit_hooks.record_dispute_change(state, contribution)

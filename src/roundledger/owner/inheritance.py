@@ -15,6 +15,7 @@ from roundledger.protocol.api.reads import ParticipantReply
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Action, Order, Probation, Reinstate, Revoke
+from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
 from roundledger.verify.downloads import fetch_enrollment
@@ -26,6 +27,18 @@ class InheritedParticipant:
     public_key: PublicKey
     # This many of its next contributions are audited twice.
     probation_count: int
+    probation: ProbationStatus = ProbationStatus.AVAILABLE
+
+    def build_probation_action(self) -> Probation | InheritProbation | None:
+        index, count = self.invite.participant_index, self.probation_count
+        if self.probation is ProbationStatus.AVAILABLE:
+            return Probation(index, count) if count else None
+        is_active = self.probation is not ProbationStatus.EXHAUSTED
+        return InheritProbation(
+            InheritedProbation(
+                contribution_count=count, is_active=is_active, participant_index=index
+            )
+        )
 
 
 def _list_invite_holders(directory: RunDirectory, run: Run) -> list[NodeDirectory]:
@@ -45,8 +58,7 @@ def write_inheritance(
     invites, numbers = [], count(1)
     for item in participants:
         order = None
-        if item.probation_count:
-            action = Probation(item.invite.participant_index, item.probation_count)
+        if action := item.build_probation_action():
             order = owner_key.sign(run.run_id, Order(next(numbers), action))
         invite = owner_key.sign(run.run_id, item.invite)
         invites.append(InheritedInvite(invite, item.public_key, order))
@@ -65,9 +77,16 @@ def _read_inherited_participants(owner: Owner) -> list[InheritedParticipant]:
     for item in invites.values():
         invite = verify_signature(owner.run.run_id, item.invite, owner.key.public_key)
         action = item.probation_order.body.action if item.probation_order else None
-        probation_count = action.contribution_count if isinstance(action, Probation) else 0
-        participants.append(InheritedParticipant(invite, item.public_key, probation_count))
+        participants.append(InheritedParticipant(invite, item.public_key, *_read_probation(action)))
     return participants
+
+
+def _read_probation(action: object) -> tuple[int, ProbationStatus]:
+    if isinstance(action, InheritProbation):
+        is_active, count = action.probation.is_active, action.probation.contribution_count
+        return count, ProbationStatus.ACTIVE if is_active else ProbationStatus.EXHAUSTED
+    count = action.contribution_count if isinstance(action, Probation) else 0
+    return count, ProbationStatus.AVAILABLE
 
 
 def _list_revoked_indexes(orders: Sequence[Signed[Order]]) -> set[int]:
@@ -94,7 +113,10 @@ def select_participants(
         if reply.is_revoked or reply.conviction:
             barred_indexes.add(reply.participant_index)
         participants[reply.participant_index] = InheritedParticipant(
-            verify_enrollment(owner.run, enrollment), enrollment.public_key, reply.probation_count
+            verify_enrollment(owner.run, enrollment),
+            enrollment.public_key,
+            reply.probation_count,
+            reply.probation,
         )
     return [participants[index] for index in sorted(participants.keys() - barred_indexes)]
 

@@ -12,8 +12,10 @@ from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAudito
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.orders import Order
+from roundledger.protocol.probation import StartProbation
 from roundledger.protocol.related_runs import VerdictReport
 from roundledger.protocol.signatures import Signed
 
@@ -150,6 +152,10 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
 
+class RecordUntriedEquivocation(RecordEquivocation, frozen=True, tag="untried_equivocation"):
+    """No referee has tried whether the plug-in's result varies, so probation can follow."""
+
+
 class SuspectEquivocation(Record, frozen=True, tag="suspicion"):
     """Holds finality until the referee has tried whether the slot varies."""
 
@@ -214,6 +220,7 @@ Command = (
     | RecordVerdict
     | ConfirmChallenge
     | RecordEquivocation
+    | RecordUntriedEquivocation
     | SuspectEquivocation
     | RecordVariation
     | RecordLateLoss
@@ -223,6 +230,8 @@ Command = (
     | RequestRechecks
     | ActivateRevision
     | RenewBeacon
+    | StartProbation
+    | RequestFinalAudits
     | RecordReport
     | RecordClosing
 )

@@ -5,6 +5,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
+from roundledger.protocol.probation import InheritProbation
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
 from roundledger.protocol.takedowns import ChunkRanges, RemovedChunks, RoundReaders
@@ -23,7 +24,7 @@ class Reinstate(Record, frozen=True, tag="reinstate"):
 
 
 class Pardon(Record, frozen=True, tag="pardon"):
-    """Let convicted participants take part again. Version 2 only."""
+    """End the convictions of participants, and lift their probations. Version 2 only."""
 
     participant_indexes: tuple[ParticipantField, ...]
 
@@ -184,6 +185,7 @@ Action = (
     | ExcludeData
     | RemoveData
     | Probation
+    | InheritProbation
     | ContinueInPlace
 )
 

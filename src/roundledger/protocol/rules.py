@@ -51,6 +51,12 @@ class Rules:
     logs_ancestors: bool = False
     # An invite has an id, and its enrollment gets the next participant index.
     assigns_participant_indexes: bool = False
+    # A key's first false header, or a plug-in's equivocation without a trial, leads to probation.
+    grants_probation: bool = False
+    # Audits wait only for keys that were online for many rounds, and not for a crowd that left.
+    waits_for_established_auditors: bool = False
+    # Newly drawn auditors re-execute the final contributions of a convicted key.
+    audits_final_work: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -83,4 +89,6 @@ REVISION_2 = replace(
     REVISION_1,
     logs_ancestors=True,
     assigns_participant_indexes=True,
+    waits_for_established_auditors=True,
+    audits_final_work=True,
 )

@@ -180,6 +180,8 @@ class AuditRules:
             return "the auditor has the same operator"
         if self._timeline.is_barred(auditor_index, log_index):
             return "the auditor is convicted or revoked"
+        if self._timeline.is_on_probation(auditor_index, log_index):
+            return "the auditor is on probation"
         if header in self.held_rounds:
             return "a dispute has exposed the trace"
         if not self.draws.is_assigned(accepted, auditor_index):

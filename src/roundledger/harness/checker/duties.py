@@ -1,6 +1,6 @@
 """Compares the assignments and tasks of participants with the timeline."""
 
-from roundledger.harness.checker.rounds import RoundAttempt
+from roundledger.harness.checker.rounds import NEVER, RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -115,6 +115,9 @@ class DutyChecker:
         member = self._timeline.members.get(auditor_index)
         if member is None or not member.is_auditor:
             raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} went to no auditor")
+        if self._timeline.final_audit_indexes.get(header, NEVER) <= log_index:
+            require_fields(Check.SINGLE_STATE, task, reason=AuditReason.BEST_EFFORT)
+            return
         accepted = self._timeline.find_contribution(task.contribution_id)
         if accepted is None or accepted.header != header or accepted.accept_index > log_index:
             raise ViolationError(Check.SINGLE_STATE, f"{subject} names no accepted contribution")

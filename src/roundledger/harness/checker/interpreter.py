@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Set
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.orders import apply_order
+from roundledger.harness.checker.probations import ProbationRules
 from roundledger.harness.checker.related_runs import RelatedRunRules
 from roundledger.harness.checker.rollbacks import RollbackRules
 from roundledger.harness.checker.rounds import RoundAttempt
@@ -20,12 +21,10 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.orders import Order, Pardon, Probation
+from roundledger.protocol.orders import Order, Probation
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
-# After a pardon, this many contributions are audited twice.
-PROBATION_CONTRIBUTION_COUNT = 32
 IMPORTING_COMMANDS = entries.Enroll, entries.RecordReport, entries.RecordClosing
 CLOSED_COMMANDS = (
     entries.OpenDispute,
@@ -45,6 +44,7 @@ class LedgerInterpreter:
         self._verdicts = VerdictRules(timeline, truth, self._audits, log)
         self._rollbacks = RollbackRules(timeline, truth)
         self._related = RelatedRunRules(timeline, log)
+        self._probations = ProbationRules(timeline, log)
         self._final_round = 0
         self._terms = timeline.states[0].terms
         self._log_index = self._time_ms = self._deadline_ms = 0
@@ -67,6 +67,8 @@ class LedgerInterpreter:
                 self._related.apply_command(command, log_index)
             if imports_verdicts:
                 self._convict_offenders(self._related.judge_convictions(decision, log_index))
+            if not decision.is_rejected:
+                self._probations.apply_command(command, decision.offenders, log_index)
             self._rollbacks.roll_back(log_index, self._time_ms)
         attempts = timeline.lineage[self._final_round :]
         state = State(
@@ -169,11 +171,6 @@ class LedgerInterpreter:
             return
         self._terms = terms
         match order.action:
-            case Pardon(indexes):
-                for index in indexes:
-                    if timeline.is_convicted(index, log_index):
-                        timeline.conviction_indexes[index].append(log_index)
-                        timeline.probations[index].append((log_index, PROBATION_CONTRIBUTION_COUNT))
             case Probation(index, contribution_count) if index in timeline.members:
                 timeline.probations[index].append((log_index, contribution_count))
 

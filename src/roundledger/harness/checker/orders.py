@@ -3,15 +3,14 @@
 import sys
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
-from itertools import takewhile
 
 from msgspec import structs
 
 from roundledger.protocol import orders
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
@@ -61,13 +60,14 @@ class RunTerms:
 
     def find_inherited_probation(self, participant_index: int) -> int:
         """Only the orders before all others apply to a key that enrolls later."""
-        actions = (order.action for order in self.applied_orders)
-        counts = {
-            action.participant_index: action.contribution_count
-            for action in takewhile(lambda item: isinstance(item, orders.Probation), actions)
-            if isinstance(action, orders.Probation)
-        }
-        return counts.get(ParticipantIndex(participant_index), 0)
+        count = 0
+        for action in (order.action for order in self.applied_orders):
+            inherited = action.probation if isinstance(action, InheritProbation) else action
+            if not isinstance(inherited, orders.Probation | InheritedProbation):
+                break
+            if inherited.participant_index == participant_index:
+                count = inherited.contribution_count
+        return count
 
 
 def build_initial_terms(manifest: Manifest) -> RunTerms:
@@ -110,7 +110,7 @@ def apply_order(
         case orders.Reinstate(indexes):
             kept = terms.revocations.keys() - indexes
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
-        case orders.Pardon() | orders.Probation():
+        case orders.Pardon() | orders.Probation() | InheritProbation():
             return terms  # Their effects end with later entries, so the timeline holds them.
         case orders.ConfirmReferee():
             return terms

@@ -39,16 +39,19 @@ def check_conviction(timeline: Timeline, conviction: Conviction) -> None:
 
 def check_participant_counts(timeline: Timeline, status: Status, log_index: int) -> None:
     barred = {*timeline.states[log_index].terms.revocations, *timeline.list_convicted(log_index)}
-    active = [
-        member
+    active = {
+        index: member
         for index, member in timeline.members.items()
         if member.enroll_index <= log_index and index not in barred
-    ]
+    }
     require_fields(
         Check.SINGLE_STATE,
         status,
-        host_count=sum(member.is_host for member in active),
-        auditor_count=sum(member.is_auditor for member in active),
+        host_count=sum(member.is_host for member in active.values()),
+        auditor_count=sum(
+            member.is_auditor and not timeline.is_on_probation(index, log_index)
+            for index, member in active.items()
+        ),
     )
 
 

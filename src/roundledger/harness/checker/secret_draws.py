@@ -29,6 +29,8 @@ class SecretDraws(Draws):
         if count := self._timeline.count_probation(executor_index, log_index):
             self._timeline.probations[executor_index].append((log_index, count - 1))
             accepted.needs_repeat = True
+        if self._timeline.is_on_probation(executor_index, log_index):
+            accepted.needs_repeat = True
         if accepted.needs_repeat or attempt.audit_policy.sample_ppm == MILLION:
             accepted.sample_index = accepted.accept_index
             self.require_audits(attempt, [accepted.header.slot.host_index])

@@ -87,6 +87,12 @@ class Timeline:
         self.credit_indexes: dict[int, list[int]] = {}
         # By participant index: (log index, number of its next contributions that need two passes).
         self.probations: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+        # By participant index: the log indexes at which its probation started and ended.
+        self.probation_indexes: dict[int, list[int]] = {}
+        # The keys that are convicted for their first false header.
+        self.offered_probations: set[int] = set()
+        # The log index at which each final header was first named for another audit.
+        self.final_audit_indexes: dict[Header, int] = {}
 
     def add_attempt(self, attempt: RoundAttempt) -> None:
         if attempt.round_number == len(self.attempts):
@@ -191,6 +197,12 @@ class Timeline:
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""
         return max(self.conviction_indexes.get(participant_index, [])[1::2], default=0)
+
+    def is_on_probation(self, participant_index: int, log_index: int) -> bool:
+        return bisect_right(self.probation_indexes.get(participant_index, ()), log_index) % 2 == 1
+
+    def list_due_probations(self) -> list[int]:
+        return sorted(self.offered_probations - {index for index, _ in self.disproved_passes})
 
     def count_probation(self, participant_index: int, log_index: int) -> int:
         changes = self.probations.get(participant_index, [])

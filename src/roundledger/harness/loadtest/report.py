@@ -15,6 +15,7 @@ from roundledger.harness.loadtest.plan import LoadPlan
 from roundledger.harness.loadtest.reader_process import ReadLatency, iterate_latencies
 from roundledger.harness.loadtest.scenario import LedgerEvent
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
@@ -129,7 +130,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         fakes_signed=len(summary.fake_headers),
         fakes_finalized=observed.fakes_finalized,
         reexecuted_share=_compute_reexecuted_share(observed.final_rounds),
-        convicted_participants=sorted(observed.state.convictions),
+        convicted_participants=sorted(set(list_offenders(observed.state))),
         lost_rounds_per_conviction=compute_conviction_costs(timeline, observed.plan.round_seconds),
         violations=len(violations),
         violation_messages=violations[:MAX_LISTED_VIOLATIONS],

@@ -2,20 +2,23 @@
 
 from collections.abc import Sequence
 
-from roundledger.ledger.audits import draws, passes, rechecks, renewals
+from roundledger.ledger.audits import draws, final_audits, passes, probation, rechecks, renewals
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.audits.pool import invalidate_draws
 from roundledger.ledger.audits.version1 import assignment, selection
+from roundledger.ledger.participants import refresh_roles
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
+from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     LogIndex,
     ParticipantIndex,
 )
+from roundledger.protocol.probation import StartProbation
 
 AuditCommand = (
     entries.RevealBeacon
@@ -26,6 +29,8 @@ AuditCommand = (
     | UpdateAuditors
     | DrawAudits
     | RequestRechecks
+    | RequestFinalAudits
+    | StartProbation
 )
 
 
@@ -38,6 +43,7 @@ def _reveal_beacon(state: LedgerState, value: Digest) -> None:
     if state.rules.draws_at_acceptance:
         audits.revealed_round += 1
         invalidate_draws(state)
+        final_audits.draw_final_auditors(state)
     else:
         selection.draw_audits(state)
 
@@ -66,6 +72,11 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
             _record_screens(state, seal_index, host_indexes)
         case entries.RecordPasses(signed_passes):
             passes.record_passes(state, signed_passes)
+        case RequestFinalAudits(batch):
+            final_audits.request_final_audits(state, batch)
+        case StartProbation(target):
+            probation.start_probation(state, target.participant_index)
+            refresh_roles(state, target.participant_index)
         case entries.RenewBeacon() if draws_at_acceptance:
             renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:

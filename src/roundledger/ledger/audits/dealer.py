@@ -4,14 +4,14 @@ The leader computes them to log their results, and replay to check those. No dra
 bytes, arrival order or ledger hashes, which a submitter could grind.
 """
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections.abc import Callable, Mapping, Sequence
-from itertools import accumulate
 from zlib import crc32
 
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.pool import (
     TOTAL_SHARE,
+    ShareTable,
     compute_cap_size,
     compute_shares,
     count_cards,
@@ -38,16 +38,6 @@ DECK_TOLERANCE_DIVISOR = 8
 _KEY_BYTES = 8
 
 
-class _ShareTable:
-    def __init__(self, shares: Mapping[ParticipantIndex, int]) -> None:
-        self._indexes = sorted(shares)
-        self._ends = list(accumulate(map(shares.__getitem__, self._indexes)))
-        self.total = self._ends[-1]
-
-    def find_auditor(self, point: int) -> ParticipantIndex:
-        return self._indexes[bisect_right(self._ends, point % self.total)]
-
-
 class _ShuffledDeck:
     def __init__(self, deck: Deck, seed: Digest) -> None:
         if deck.card_count != count_cards(len(deck.host_indexes)):
@@ -55,7 +45,7 @@ class _ShuffledDeck:
                 f"card_count={deck.card_count} does not match the deck's hosts"
             )
         self._deck = deck
-        self._table = _ShareTable(deck.shares)
+        self._table = ShareTable(deck.shares)
         self._offset = int.from_bytes(seed[:_KEY_BYTES])
         data = create_hasher("shuffle").update(seed).digest(_KEY_BYTES * deck.card_count)
         keys = [data[start : start + _KEY_BYTES] for start in range(0, len(data), _KEY_BYTES)]
@@ -130,7 +120,7 @@ class Dealer:
         # The remaining caches are valid for this version of the pool.
         self._pool_version = -1
         self._shares: dict[ParticipantIndex, int] = {}
-        self._table: _ShareTable | None = None
+        self._table: ShareTable | None = None
         self._usable_decks: dict[RoundNumber, bool] = {}
 
     def compute_number(self, purpose: str, contribution: Contribution, *keys: int) -> int:
@@ -239,12 +229,12 @@ class Dealer:
             keys = contribution.audits.attempt, len(drawn), trial
             return self.compute_number("auditor", contribution, *keys)
 
-        self._table = self._table or _ShareTable(shares)
+        self._table = self._table or ShareTable(shares)
         for trial in range(MAX_TRIAL_COUNT):
             if is_available(index := self._table.find_auditor(compute_point(trial))):
                 return index
         if not (candidates := list(filter(is_available, state.audits.pool.ready))):
             return None
         weighted = {index: shares[index] for index in candidates if index in shares}
-        table = _ShareTable(weighted or dict.fromkeys(candidates, 1))
+        table = ShareTable(weighted or dict.fromkeys(candidates, 1))
         return table.find_auditor(compute_point(MAX_TRIAL_COUNT))

@@ -66,8 +66,8 @@ def start_audit(state: LedgerState, round_: Round, contribution: Contribution) -
     host_index, executor = header.slot.host_index, state.participants[header.executor_index].audits
     contribution.audits.header_count = header_counts.get(host_index, 0)
     header_counts[host_index] = contribution.audits.header_count + 1
-    if executor.probation_count:
-        executor.probation_count -= 1
+    if executor.probation_count or state.audits.is_on_probation(header.executor_index):
+        executor.probation_count = max(0, executor.probation_count - 1)
         contribution.audits.needs_repeat = True
     if contribution.audits.needs_repeat or is_fully_audited(state, round_):
         select_contribution(state, round_, host_index, AuditReason.SAMPLE)

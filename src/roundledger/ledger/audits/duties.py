@@ -5,18 +5,21 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 from roundledger.ledger.audits import eligibility
+from roundledger.ledger.audits.final_audits import iterate_referee_targets
 from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.draws import DrawAudits, DrawKind
-from roundledger.protocol.entries import AssignAudits, Command, RecordPasses, Tick
+from roundledger.protocol.draws import DrawAudits, DrawKind, Recheck
+from roundledger.protocol.entries import AssignAudits, Command, RecordPasses, RevealBeacon, Tick
+from roundledger.protocol.final_audits import FinalAuditTarget
 from roundledger.protocol.identifiers import (
     ContributionId,
     ParticipantIndex,
 )
+from roundledger.protocol.probation import StartProbation
 
 # A repeat follows all first audits and duplicates until its round is this old.
 DEFERRED_ROUND_COUNT = 3
@@ -70,6 +73,11 @@ def _build_tasks(
     return tuple(sorted(map(build_task, audits), key=get_priority))
 
 
+def _build_final_task(item: FinalAuditTarget | Recheck) -> AuditTask:
+    """A final round keeps no contribution ids, so only the header identifies the task."""
+    return AuditTask(ContributionId(0), AuditReason.BEST_EFFORT, item.header, item.stripe_weights)
+
+
 def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[ContributionId]]:
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
     if state.rules.draws_at_acceptance:
@@ -90,19 +98,25 @@ def list_audit_tasks(
     auditor_index: ParticipantIndex,
 ) -> tuple[AuditTask, ...]:
     """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
-    if auditor_index not in queues:
-        return ()
-    audits = map(state.audits.pending.__getitem__, queues[auditor_index])
-    return _build_tasks(state, audits, auditor_index)
+    tasks: tuple[AuditTask, ...] = ()
+    if auditor_index in queues:
+        audits = map(state.audits.pending.__getitem__, queues[auditor_index])
+        tasks = _build_tasks(state, audits, auditor_index)
+    for audit in state.audits.final_audits.values():
+        if audit.auditor_index == auditor_index:
+            tasks += (_build_final_task(audit.target),)
+    return tasks
 
 
 def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
     queues = get_audit_queues(state)
-    return {index: list_audit_tasks(state, queues, index) for index in queues}
+    final_indexes = (audit.auditor_index for audit in state.audits.final_audits.values())
+    indexes = (index for index in (*queues, *final_indexes) if index is not None)
+    return {index: list_audit_tasks(state, queues, index) for index in indexes}
 
 
 def list_tasked_auditors(state: LedgerState, command: Command) -> list[ParticipantIndex]:
-    """Return the auditors for whom `command`, which the state has just applied, changed a task."""
+    """Return the keys whose tasks or probation `command` has just changed."""
     audits = state.audits.pending.values()
     match command:
         case DrawAudits():
@@ -112,6 +126,11 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
             answered = (state.audits.pending.get(item.body.contribution_id) for item in passes)
             first_audits = (item for item in answered if item and item.reason.is_first_audit)
             return [index for audit in first_audits for index in audit.assignments]
+        case RevealBeacon():
+            drawn = (i for i in state.audits.final_audits.values() if i.drawn_ms == state.time_ms)
+            return [audit.auditor_index for audit in drawn if audit.auditor_index is not None]
+        case StartProbation(target):
+            return [target.participant_index]
         case AssignAudits():
             deadline_ms = state.time_ms + state.policy.audit_timeout_ms
             return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
@@ -129,7 +148,8 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
         return _build_tasks(state, assignment.list_referee_audits(state))
     unassigned = map(audits.pending.__getitem__, audits.unassigned_ids)
     tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))
-    return tasks + tuple(
-        AuditTask(ContributionId(0), AuditReason.BEST_EFFORT, item.header, item.stripe_weights)
-        for item in audits.rechecks
+    return (
+        tasks
+        + tuple(map(_build_final_task, audits.rechecks))
+        + tuple(map(_build_final_task, iterate_referee_targets(state)))
     )

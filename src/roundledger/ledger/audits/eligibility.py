@@ -57,7 +57,7 @@ def needs_referee(state: LedgerState, audit: Audit) -> bool:
         return True
     if is_pool_depleted(pool):
         # A lapsed key that may audit nothing gets no probe, so it cannot end the depletion.
-        is_fleet_online = MIN_READY_DIVISOR * len(pool.online) >= max(1, pool.fleet_size)
+        is_fleet_online = MIN_READY_DIVISOR * len(pool.online) >= max(1, pool.established_size)
         indexes = pool.online if is_fleet_online else state.active_auditors
         return not any(may_audit(state, contribution, index) for index in indexes)
     if any(is_candidate(state, contribution, index) for index in pool.ready):

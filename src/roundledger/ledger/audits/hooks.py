@@ -1,6 +1,6 @@
 """Everything that the other rules of the ledger tell the audits, or ask of them."""
 
-from roundledger.ledger.audits import draws, pool
+from roundledger.ledger.audits import draws, final_audits, pool
 from roundledger.ledger.audits.coverage import extend_coverage, is_covered
 from roundledger.ledger.audits.lifecycle import (
     BACKLOG_REASONS,
@@ -8,6 +8,7 @@ from roundledger.ledger.audits.lifecycle import (
     refresh_audit,
 )
 from roundledger.ledger.audits.pardons import is_round_pardoned, record_unpardoned_header
+from roundledger.ledger.audits.probation import exhaust_violated_probations, find_inherited_count
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
 from roundledger.ledger.state import Contribution, LedgerState, Round
@@ -24,7 +25,8 @@ from roundledger.protocol.manifest import AuditPolicy
 
 def create_participant_audits(state: LedgerState, invite: Invite) -> ParticipantAudits:
     rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
-    return ParticipantAudits(rank_key, invite.invite_key)
+    probation_count = find_inherited_count(state, invite.participant_index)
+    return ParticipantAudits(rank_key, invite.invite_key, probation_count=probation_count)
 
 
 def record_role_change(state: LedgerState, participant_index: ParticipantIndex) -> None:
@@ -49,6 +51,7 @@ def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundA
     """Call once, when `round_number` first opens."""
     if not state.rules.draws_at_acceptance:
         return RoundAudits(state.audits.policy)
+    pool.count_online_round(state)
     if older := state.rounds.get(RoundNumber(round_number - 2)):
         older.audits.deck = None
     previous = state.rounds.get(RoundNumber(round_number - 1))
@@ -113,6 +116,8 @@ def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
 
 def record_convictions(state: LedgerState) -> None:
     """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
+    exhaust_violated_probations(state)
+    final_audits.queue_convicted_work(state)
     pool.invalidate_draws(state)
     for participant in state.participants.values():
         participant.audits.covered_indexes = participant.audits.final_covered_indexes.copy()
@@ -215,6 +220,7 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
 
 def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
+    final_audits.record_final_work(state, round_)
     for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)

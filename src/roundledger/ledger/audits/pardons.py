@@ -3,16 +3,17 @@
 from collections.abc import Sequence
 from functools import partial
 
-from roundledger.ledger.audits.state import DisprovedPass
+from roundledger.ledger.audits.state import DisprovedPass, Probation
 from roundledger.ledger.state import Contribution, LedgerState, RejectedCommandError, Round
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.history import Conviction, Offence, PardonedConviction
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
+from roundledger.protocol.probation import ProbationStatus
 
 PROBATION_CONTRIBUTION_COUNT = 32
 
 
-def _has_unsettled_work(state: LedgerState, index: ParticipantIndex) -> bool:
+def has_unsettled_work(state: LedgerState, index: ParticipantIndex) -> bool:
     for dispute in state.disputes:
         if index in (dispute.header.executor_index, dispute.challenge.body.challenger_index):
             return True
@@ -25,14 +26,23 @@ def check_pardon(state: LedgerState, participant_indexes: Sequence[ParticipantIn
         raise RejectedCommandError("a version 1 run has no pardons; send a new invite instead")
     for index in participant_indexes:
         if index not in state.convictions:
-            raise RejectedCommandError(f"participant {index} is not convicted")
-        if _has_unsettled_work(state, index):
+            if not state.audits.is_on_probation(index):
+                raise RejectedCommandError(f"participant {index} is not convicted or on probation")
+        elif has_unsettled_work(state, index):
             raise RejectedCommandError(
                 f"the referee is still checking the work of participant {index}; try again later"
             )
 
 
 def apply_pardon(state: LedgerState, participant_index: ParticipantIndex) -> None:
+    """Lift the key's probation, and end its conviction."""
+    if probation := state.audits.probations.get(participant_index):
+        probation.status = ProbationStatus.EXHAUSTED
+    if participant_index in state.convictions:
+        end_conviction(state, participant_index)
+
+
+def end_conviction(state: LedgerState, participant_index: ParticipantIndex) -> None:
     """The key's struck work and voided passes stay removed."""
     conviction = state.convictions.pop(participant_index)
     pardon = PardonedConviction(conviction, state.log_index, state.last_opened_round)
@@ -77,6 +87,8 @@ def is_replayable(state: LedgerState, header: Header) -> bool:
 
 def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> None:
     """Call after the verdict's convictions, when `index` is convicted or has a pardon."""
+    if not state.audits.is_on_probation(index):
+        state.audits.probations[index] = Probation(ProbationStatus.EXHAUSTED)
     if not _has_disproved_pass(state, index, slot):
         conviction = state.convictions.get(index) or state.audits.pardons[index][-1].conviction
         disproved = DisprovedPass(slot, conviction.log_index)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from roundledger.ledger.audits.coverage import extend_coverage
 from roundledger.ledger.audits.eligibility import may_audit
+from roundledger.ledger.audits.final_audits import find_final_audit
 from roundledger.ledger.audits.lifecycle import discard_audit, refresh_audit, remove_assignment
 from roundledger.ledger.audits.pardons import is_round_pardoned
 from roundledger.ledger.audits.state import Audit
@@ -17,11 +18,13 @@ from roundledger.protocol.signatures import Signed
 
 
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
-    """Return the pending or withdrawn audit for which the ledger would record `audit_pass`."""
+    """Return the pending, withdrawn or final audit that `audit_pass` answers."""
     audit = _find_pending_audit(state, audit_pass)
     if audit is None and (contribution := _find_late_target(state, audit_pass)):
         key, header = contribution.contribution_id, contribution.signed_header
         return Audit(key, header, AuditReason.BEST_EFFORT)
+    if audit is None and (final_audit := find_final_audit(state, audit_pass)):
+        return Audit(audit_pass.contribution_id, final_audit.target.header, AuditReason.BEST_EFFORT)
     return audit
 
 
@@ -95,6 +98,8 @@ def record_passes(state: LedgerState, passes: Sequence[Signed[AuditPass]]) -> No
             round_number = contribution.header.slot.round_number
             contribution.audits.voided_indexes += (index,)
         else:
+            if find_final_audit(state, audit_pass):
+                del state.audits.final_audits[audit_pass.header_digest]
             continue
         if withdrawn := state.rounds[round_number].audits.withdrawn.get(audit_pass.contribution_id):
             withdrawn.auditor_indexes.pop(index, None)  # So that a replay logs nothing.

@@ -3,8 +3,9 @@
 See journal/audits-at-acceptance.md for the attack that each rule prevents.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping
-from itertools import repeat
+from itertools import accumulate, repeat
 
 from msgspec import msgpack
 
@@ -20,10 +21,22 @@ TOTAL_SHARE = 2**32
 MAX_SHARE_PERCENT = 250
 # `fleet_size` is the most auditors that were online within this many round lengths.
 PEAK_ROUND_COUNT = 40
-# Audits wait while fewer than `fleet_size` / this are ready.
+# Audits wait while fewer than `established_size` / this are ready.
 MIN_READY_DIVISOR = 8
+# A visitor of under ten rounds stays below this, although its departure is noticed late.
+ESTABLISHED_ROUND_COUNT = 12
 # Cards that no host is dealt keep late hosts from inferring theirs from the earlier draws.
 MIN_UNDEALT_CARD_COUNT = 600
+
+
+class ShareTable:
+    def __init__(self, shares: Mapping[ParticipantIndex, int]) -> None:
+        self._indexes = sorted(shares)
+        self._ends = list(accumulate(map(shares.__getitem__, self._indexes)))
+        self.total = self._ends[-1]
+
+    def find_auditor(self, point: int) -> ParticipantIndex:
+        return self._indexes[bisect_right(self._ends, point % self.total)]
 
 
 def is_pool_short(pool: AuditorPool) -> bool:
@@ -32,7 +45,7 @@ def is_pool_short(pool: AuditorPool) -> bool:
 
 
 def is_pool_depleted(pool: AuditorPool) -> bool:
-    return MIN_READY_DIVISOR * len(pool.ready) < max(1, pool.fleet_size)
+    return MIN_READY_DIVISOR * len(pool.ready) < max(1, pool.established_size)
 
 
 def compute_takeover_ms(state: LedgerState, start_ms: int = 0) -> int:
@@ -107,6 +120,20 @@ def compute_fleet_size(state: LedgerState, time_ms: int) -> int:
     return min(peak, len(state.active_auditors))
 
 
+def _count_established(state: LedgerState) -> int:
+    participants = map(state.participants.__getitem__, state.audits.pool.online)
+    return sum(item.audits.online_round_count >= ESTABLISHED_ROUND_COUNT for item in participants)
+
+
+def compute_established_size(state: LedgerState, time_ms: int) -> int:
+    """Return the part of the fleet size for which audits wait. See journal/departing-crowds.md."""
+    fleet_size = compute_fleet_size(state, time_ms)
+    if not state.rules.waits_for_established_auditors:
+        return fleet_size
+    peaks, count = state.audits.pool.established_peaks, _count_established(state)
+    return min(fleet_size, find_peak(peaks, count, time_ms, state.policy.round_ms))
+
+
 def invalidate_draws(state: LedgerState) -> None:
     """Reject the draws that the leader computed before this entry, which replay could not check."""
     state.audits.pool.version = state.log_index
@@ -153,6 +180,7 @@ def change_members(
     pool, round_ms = state.audits.pool, state.policy.round_ms
     record_peak(pool.online_peaks, len(pool.online), state.time_ms, round_ms)
     record_peak(pool.ready_peaks, len(pool.ready), state.time_ms, round_ms)
+    record_peak(pool.established_peaks, _count_established(state), state.time_ms, round_ms)
     pool.online |= {index: None for index in online if index in state.active_auditors}
     for index in offline:
         pool.online.pop(index, None)
@@ -161,7 +189,14 @@ def change_members(
     for index in pool.lapsed:
         pool.ready.pop(index, None)
     pool.fleet_size = compute_fleet_size(state, state.time_ms)
+    pool.established_size = compute_established_size(state, state.time_ms)
     invalidate_draws(state)
+
+
+def count_online_round(state: LedgerState) -> None:
+    """Call when a round first opens."""
+    for index in state.audits.pool.online:
+        state.participants[index].audits.online_round_count += 1
 
 
 def _list_expected_hosts(state: LedgerState) -> list[ParticipantIndex]:

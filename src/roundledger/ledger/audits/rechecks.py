@@ -1,7 +1,7 @@
 """The referee's re-execution of final contributions whose passes no longer stand."""
 
+from roundledger.ledger.audits.final_audits import is_slot_settled
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import RequestRechecks
 
@@ -22,15 +22,12 @@ def has_suspect_capacity(state: LedgerState) -> bool:
 
 def can_request_recheck(state: LedgerState, header: Header) -> bool:
     """Return whether a request would add an unsettled slot. This is no rule of the transition."""
-    audits, slot = state.audits, header.slot
+    slot = header.slot
     return (
         state.rules.rechecks_final_work
         and slot.round_number <= state.final_round
         and has_suspect_capacity(state)
-        and slot.host_index not in audits.rechecked_hosts.get(slot.round_number, ())
-        and all(item.slot != slot for item in state.advisories)
-        and all(item.slot != slot for item in state.variations)
-        and not (has_recheck(state, header) or has_removed_data(state, slot))
+        and not (has_recheck(state, header) or is_slot_settled(state, slot))
     )
 
 

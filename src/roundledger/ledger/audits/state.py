@@ -12,6 +12,7 @@ from roundledger.protocol.beacon import ChainDerivation
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
+from roundledger.protocol.final_audits import FinalAuditTarget
 from roundledger.protocol.history import PardonedConviction
 from roundledger.protocol.identifiers import (
     ContributionId,
@@ -20,6 +21,7 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.signatures import PublicKey
 
 
@@ -55,6 +57,11 @@ class ParticipantAudits(Struct, array_like=True, gc=False):
     # Its final contributions that nobody re-executed, and those of rounds that a pardon covers.
     unaudited_count: int = 0
     pardoned_unaudited_count: int = 0
+    # The rounds that opened while it was an online auditor.
+    online_round_count: int = 0
+    # The final rounds with its work that no `FinalRange` has covered. 0: there are none.
+    first_final_round: RoundNumber = RoundNumber(0)
+    last_final_round: RoundNumber = RoundNumber(0)
 
 
 class ContributionAudits(Struct, array_like=True, gc=False):
@@ -193,6 +200,9 @@ class AuditorPool(Struct):
     ready_peaks: list[tuple[int, int]] = field(default_factory=list)
     # The most auditors that were online recently.
     fleet_size: int = 0
+    # The same two for the established auditors alone. See `pool.compute_established_size`.
+    established_peaks: list[tuple[int, int]] = field(default_factory=list)
+    established_size: int = 0
     weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # For the newest deck: each key's share by weight, its cards before the cap, and its draws.
@@ -205,6 +215,28 @@ class DisprovedPass(Struct, frozen=True):
     slot: Slot
     # The log index of its signer's latest conviction, which may be for another offence.
     conviction_index: int
+
+
+class Probation(Struct):
+    status: ProbationStatus
+    # The ledger time from which a pending one can start.
+    start_ms: int = 0
+
+
+class FinalRange(Struct):
+    """Final rounds in which a convicted key's contributions have yet to get a `FinalAudit`."""
+
+    executor_index: ParticipantIndex
+    first_round: RoundNumber
+    last_round: RoundNumber
+
+
+class FinalAudit(Struct):
+    target: FinalAuditTarget
+    auditor_index: ParticipantIndex | None = None
+    drawn_ms: int = 0
+    # The latest draw found no auditor.
+    needs_referee: bool = False
 
 
 class AuditState(Struct):
@@ -235,14 +267,28 @@ class AuditState(Struct):
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
     rechecked_hosts: dict[RoundNumber, list[ParticipantIndex]] = field(default_factory=dict)
+    final_ranges: list[FinalRange] = field(default_factory=list)
+    # By header digest.
+    final_audits: dict[bytes, FinalAudit] = field(default_factory=dict)
     # These three are by participant index.
     pardons: dict[ParticipantIndex, list[PardonedConviction]] = field(default_factory=dict)
     # The headers that were accepted after the key's latest pardon, for slots that it covers.
     unpardoned_headers: dict[ParticipantIndex, list[Header]] = field(default_factory=dict)
     disproved_passes: dict[ParticipantIndex, list[DisprovedPass]] = field(default_factory=dict)
+    # By participant index. A key without an entry has `ProbationStatus.AVAILABLE`.
+    probations: dict[ParticipantIndex, Probation] = field(default_factory=dict)
+    # The ledger time since which `LedgerState.suspicions` has not been empty.
+    suspicion_start_ms: int = 0
     # The slots and signers of passes that were void when their round became final. Without
     # revision 1, a `FinalSlot` does not list them.
     voided_final_passes: list[tuple[Slot, ParticipantIndex]] = field(default_factory=list)
+
+    def get_probation_status(self, index: ParticipantIndex) -> ProbationStatus:
+        probation = self.probations.get(index)
+        return probation.status if probation else ProbationStatus.AVAILABLE
+
+    def is_on_probation(self, index: ParticipantIndex) -> bool:
+        return self.get_probation_status(index) is ProbationStatus.ACTIVE
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:

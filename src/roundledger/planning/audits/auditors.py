@@ -8,7 +8,12 @@ from statistics import median
 
 from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT, is_urgent
 from roundledger.ledger.audits.lifecycle import is_fully_audited
-from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_cap_size, compute_fleet_size
+from roundledger.ledger.audits.pool import (
+    MAX_SHARE_PERCENT,
+    compute_cap_size,
+    compute_established_size,
+    compute_fleet_size,
+)
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
 from roundledger.planning.audits.pacing import BACKLOG_MARGIN
@@ -142,6 +147,7 @@ class AuditorTracker:
             update != UpdateAuditors()
             or any(pool.lapsed.values())
             or compute_fleet_size(state, time_ms) != pool.fleet_size
+            or compute_established_size(state, time_ms) != pool.established_size
         )
         return update if is_due else None
 

@@ -17,8 +17,10 @@ from roundledger.ledger.audits.pool import (
     is_pool_absent,
     is_pool_depleted,
 )
+from roundledger.ledger.audits.probation import iterate_due_probations
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.suspicions import find_overdue_suspicion
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.base import (
@@ -37,6 +39,7 @@ from roundledger.protocol.entries import Accept, Command, RenewBeacon, RevealBea
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.probation import ProbationTarget, StartProbation
 
 _Selected = tuple[Contribution, AuditReason]
 
@@ -102,13 +105,17 @@ class AcceptanceDrawPlanner(AuditPlanner):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
+        for index in iterate_due_probations(state, time_ms):
+            yield StartProbation(ProbationTarget(participant_index=index))
+        if equivocation := find_overdue_suspicion(state, time_ms):
+            yield equivocation
         blocker = _find_oldest_blocker(state, time_ms)
         if _is_reveal_blocker(blocker):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
         elif blocker and blocker.code == "dispute":
             self.blocker = blocker  # The ledger alone may name the withheld reveal instead.
         elif blocker and blocker.code == "audits" and pool.ready and is_pool_depleted(pool):
-            self.blocker = describe_depleted_pool(len(pool.ready), pool.fleet_size)
+            self.blocker = describe_depleted_pool(len(pool.ready), pool.established_size)
 
     def _plan_draws(self, time_ms: int) -> DrawAudits | None:
         state, dealer, rounds = self._state, self._dealer, self._state.rounds.values()

@@ -17,6 +17,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.order_authorization import AuthorizedOrder
 from roundledger.protocol.orders import HandOver
+from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signature, Signed, Statement
@@ -100,6 +101,8 @@ class Duties(Reply, frozen=True):
     exclusions_digest: Digest | None = None
     # Set if the owner has amended the timing.
     move_timeout_ms: Unsigned | None = None
+    # While it is pending, the convicted participant should keep polling.
+    probation: ProbationStatus = ProbationStatus.AVAILABLE
 
 
 class PresentedPass(Message, frozen=True):

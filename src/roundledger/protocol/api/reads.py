@@ -27,6 +27,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.versions import UNNAMED_PROTOCOL_VERSION
@@ -104,6 +105,8 @@ class Status(Reply, frozen=True):
     best_loss: RoundLoss | None = None
     # Problems of the whole run. Those of one node are in `nodes`.
     problems: tuple[Problem, ...] = ()
+    # The keys whose probation is active. `conviction_count` does not include them.
+    probation_key_count: Unsigned = 0
     # What the audit policy in force lets through.
     audit_assurance: str = ""
     # The round length in force, which an order can change.
@@ -170,6 +173,7 @@ class ParticipantReply(Reply, frozen=True):
     credited_round_count: Unsigned
     # This many of its next contributions are audited twice.
     probation_count: Unsigned = 0
+    probation: ProbationStatus = ProbationStatus.AVAILABLE
 
 
 class IncidentsReply(Reply, frozen=True):

@@ -46,10 +46,12 @@ NON_FINAL_MISMATCH_MESSAGE = (
 
 
 def _count_recent_convictions(state: LedgerState) -> int:
+    audits = state.audits
+    on_probation = (audits.pardons[i][-1] for i in audits.pardons if audits.is_on_probation(i))
     return sum(
         conviction.offence is not Offence.EQUIVOCATION
         and conviction.slot.round_number > state.last_opened_round - state.policy.history_bound
-        for conviction in state.convictions.values()
+        for conviction in (*state.convictions.values(), *(i.conviction for i in on_probation))
     )
 
 

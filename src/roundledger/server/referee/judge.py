@@ -13,6 +13,7 @@ from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
+from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
@@ -133,13 +134,15 @@ class Judge:
 
     async def settle_suspicion(self, proof: EquivocationProof) -> None:
         """Convict the executor, unless the slot's result varies here too."""
-        if stripe_weights := await self._fetch_base_weights(proof.first.body.slot):
-            case = Case(proof.first, stripe_weights)
-            try:
-                await self._evaluator.confirm_result(case)
-            except NoResultError as error:
-                await self._record_variation(case, error)
-                return
+        if not (stripe_weights := await self._fetch_base_weights(proof.first.body.slot)):
+            await self._propose_command(build_untried_command(self._follower.state, proof))
+            return
+        case = Case(proof.first, stripe_weights)
+        try:
+            await self._evaluator.confirm_result(case)
+        except NoResultError as error:
+            await self._record_variation(case, error)
+            return
         await self._propose_command(RecordEquivocation(proof))
 
     async def _fetch_base_weights(self, slot: Slot) -> tuple[Digest, ...] | None:

@@ -31,6 +31,7 @@ function formatRoles(participant) {
 function createStateBadge(participant) {
   if (participant.conviction) return createBadge("convicted");
   if (participant.is_revoked) return createBadge("revoked");
+  if (participant.probation === "active") return createBadge("probation", "delayed");
   return createBadge(participant.absenceMs === 0 ? "online" : "offline");
 }
 

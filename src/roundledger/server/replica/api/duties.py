@@ -162,6 +162,7 @@ class DutyService:
             final_round=state.final_round,
             is_revoked=index in state.revocations,
             is_convicted=index in state.convictions,
+            probation=state.audits.get_probation_status(index),
             is_run_complete=state.is_run_complete,
             round_ms=state.amended_policy.round_ms if state.amended_policy else None,
             handover=find_handover(state) if state.is_run_complete else None,

@@ -8,6 +8,7 @@ from roundledger.protocol.rpc import NodeRole, caller_node_name
 PROPOSER_ROLES: dict[type[entries.Command], tuple[NodeRole, ...]] = {
     entries.RecordScreens: (NodeRole.AGGREGATOR,),
     entries.RecordEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
+    entries.RecordUntriedEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
     entries.SuspectEquivocation: (NodeRole.AGGREGATOR,),
     entries.RecordVerdict: (NodeRole.REFEREE,),
     entries.RecordVariation: (NodeRole.REFEREE,),

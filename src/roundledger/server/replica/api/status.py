@@ -100,6 +100,7 @@ class StatusService:
             host_count=len(state.active_hosts),
             auditor_count=len(state.active_auditors),
             conviction_count=len(state.convictions),
+            probation_key_count=sum(map(state.audits.is_on_probation, state.audits.probations)),
             advisory_count=len(state.advisories),
             is_run_complete=state.is_run_complete,
             waiting_for=waiting_for,

@@ -56,6 +56,11 @@ CHALLENGE_RETRY_MS = 1_000
 PASSES_PER_REQUEST_COST = 64
 
 
+def _identify_pass(audit_pass: AuditPass) -> tuple[int, bytes, int]:
+    """The audits of final contributions share one `contribution_id`."""
+    return audit_pass.contribution_id, audit_pass.header_digest, audit_pass.auditor_index
+
+
 class WriteService:
     def __init__(
         self,
@@ -181,10 +186,7 @@ class WriteService:
         if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
             await self._applier.synchronize()
         # Resent passes cost one hash each, and one signature check in all.
-        unique_passes = {
-            (item.audit_pass.body.contribution_id, item.audit_pass.body.auditor_index): item
-            for item in request.passes
-        }
+        unique_passes = {_identify_pass(item.audit_pass.body): item for item in request.passes}
         passes = []
         for presented in unique_passes.values():
             if self._find_answered_audit(presented):
@@ -323,7 +325,7 @@ class WriteService:
 
     async def _record_passes(self, requests: list[list[Signed[AuditPass]]]) -> None:
         passes = {
-            (signed_pass.body.contribution_id, signed_pass.body.auditor_index): signed_pass
+            _identify_pass(signed_pass.body): signed_pass
             for request in requests
             for signed_pass in request
             if find_answered_audit(self._state, signed_pass.body)

@@ -1,4 +1,4 @@
-"""Has the referee re-execute the final contributions whose passes no longer stand."""
+"""Requests the re-execution of final contributions on which a conviction casts doubt."""
 
 import asyncio
 import logging
@@ -15,6 +15,7 @@ from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.leader.final_audits import build_final_audit_request
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.voided_passes import VoidedPasses
@@ -55,6 +56,14 @@ class RecheckRequester:
             ):
                 with suppress(RequestError):
                     await self._request_batch()
+            if self._cluster.log.is_leader:
+                with suppress(RequestError, RejectedCommandError):
+                    await self._request_final_audits()
+
+    async def _request_final_audits(self) -> None:
+        arguments = self._state, self._final_rounds, self._load_final_slot
+        if command := await build_final_audit_request(*arguments):
+            await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
 
     def _select_executable(self, rechecks: list[Recheck]) -> tuple[Recheck, ...]:
         """A removal of data can be logged while a request is under way."""

@@ -6,6 +6,7 @@ from itertools import takewhile
 
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
+from roundledger.protocol.probation import StartProbation
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +28,9 @@ class EventLogger:
             for order in state.orders[self._order_count :]:
                 action_name = order.body.action.__struct_config__.tag
                 logger.info("order %d (%s) is applied", order.body.sequence_number, action_name)
+            if isinstance(outcome.command, StartProbation) and outcome.rejection is None:
+                index = outcome.command.target.participant_index
+                logger.info("participant %d takes part again, on probation", index)
             self._log_incidents()
         self._head_round, self._order_count = state.head_round, len(state.orders)
 
