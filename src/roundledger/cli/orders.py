@@ -72,9 +72,9 @@ def pardon_participants(
     output: OutputOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let convicted participants take part again, for example after a hardware repair.
+    """End a conviction or lift a probation, for example after a hardware repair.
 
-    Their removed work stays removed, and their next 32 contributions are audited twice.
+    Removed work stays removed, and the first 32 contributions after a conviction are audited twice.
     """
     from roundledger.protocol.orders import Pardon
 

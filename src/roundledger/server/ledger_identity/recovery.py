@@ -11,7 +11,7 @@ from typing import NoReturn
 
 from roundledger.concurrency import run_concurrently
 from roundledger.consensus.log import StoredState, Write
-from roundledger.protocol import draws, entries
+from roundledger.protocol import draws, entries, final_audits, probation
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.nodes import StateCheck
 from roundledger.protocol.encoding import decode
@@ -40,6 +40,8 @@ DISCARDABLE_COMMANDS = (
     draws.UpdateAuditors,
     draws.DrawAudits,
     draws.RequestRechecks,
+    final_audits.RequestFinalAudits,
+    probation.StartProbation,
 )
 
 
