@@ -81,10 +81,11 @@ class CallChecker:
             self._log.add_violation(error.check, f"{source}{location}: {error}")
 
     def check_timing(self, report_timeout_ms: int) -> None:
-        """Run the checks that compare the times of all calls."""
+        """Run the checks that need all calls, or none."""
         self._times.check_times(self._faults, report_timeout_ms, self._log)
         self._restarts.check_answers(self._times.first_seen_seconds, self._log)
         self._orders.check_served_chunks(self._log)
+        self._orders.check_accepted_headers(self._log)
 
     def _check_position(self, position: Position) -> None:
         states = self._timeline.states

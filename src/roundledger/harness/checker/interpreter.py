@@ -139,11 +139,9 @@ class LedgerInterpreter:
                 self._finalize_round(seal_index)
 
     def _accept_header(self, signed: SignedHeader) -> None:
-        header = signed.body
-        if signed.exclusions_digest != self._terms.hash_exclusions(header.slot.round_number):
-            reason = f"executor {header.executor_index} signed other exclusions than its round has"
-            self._report_stale_entry(Check.OWNER_ORDER, reason)
-        self._audits.record_acceptance(self._timeline.accept_header(header, self._log_index))
+        accepted = self._timeline.accept_header(signed.body, self._log_index)
+        accepted.exclusions_digest = signed.exclusions_digest
+        self._audits.record_acceptance(accepted)
 
     def _report_violations(self, event: str, violations: Iterable[Violation]) -> None:
         for item in violations:

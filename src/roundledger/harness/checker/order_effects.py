@@ -68,6 +68,19 @@ class OrderEffectChecker:
         key = call.node_name, request.chunk_index
         self._chunk_seconds[key] = max(call.start_seconds, self._chunk_seconds.get(key, -math.inf))
 
+    def check_accepted_headers(self, log: ViolationLog) -> None:
+        """The servers enforce this. The transition must accept the ledgers of release 0.2.0."""
+        terms = self._timeline.states[-1].terms
+        for accepted in self._timeline.contributions:
+            if accepted.exclusions_digest != terms.hash_exclusions(
+                accepted.header.slot.round_number
+            ):
+                message = (
+                    f"executor {accepted.header.executor_index} signed other exclusions than its "
+                    f"round has, and was accepted at log_index={accepted.accept_index}"
+                )
+                log.add_violation(Check.OWNER_ORDER, message)
+
     def check_served_chunks(self, log: ViolationLog) -> None:
         """A chunk has no log index, so the same node's answers to uploads tell what it knew."""
         states = self._timeline.states

@@ -21,6 +21,8 @@ class AcceptedHeader:
     header: Header
     contribution_id: int
     accept_index: int
+    # What its signature names.
+    exclusions_digest: Digest | None = None
     # The entry that struck it, or that reopened its round on another base.
     removal_index: int = NEVER
     is_struck: bool = False
