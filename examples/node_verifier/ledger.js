@@ -33,7 +33,9 @@ export const decodeCommands = (entries) =>
 export function verifySignatures(run, commands) {
   const participantKeys = new Map();
   const enrolledKeys = new Set();
-  const revoked = new Set();
+  const revoked = new Set(); // Participant indexes, and the ids of unredeemed invites.
+  const indexesById = new Map();
+  let nextIndex = 0;
   const replicaKeys = [...run.replicaKeys];
   const keyReplacements = [];
   const pardonIndexes = new Set();
@@ -54,12 +56,18 @@ export function verifySignatures(run, commands) {
 
   const handlersByTag = {
     enroll([invite, key, inviteKeySignature, participantSignature]) {
-      const [index, , , inviteKey] = verifySigned(run.id, "invite", invite, run.ownerKey);
-      verifySigned(run.id, "redemption", [[index, key], inviteKeySignature], inviteKey);
-      verifySigned(run.id, "redemption", [[index, key], participantSignature], key);
-      if (participantKeys.has(index) || enrolledKeys.has(toHex(key)) || revoked.has(index)) return;
+      const [holder, , , inviteKey] = verifySigned(run.id, "invite", invite, run.ownerKey);
+      verifySigned(run.id, "redemption", [[holder, key], inviteKeySignature], inviteKey);
+      verifySigned(run.id, "redemption", [[holder, key], participantSignature], key);
+      const id = holder.invite_id && toHex(holder.invite_id);
+      let index = id ? holder.participant_index : holder;
+      if (index === undefined) for (index = Math.max(nextIndex, holder.min_index ?? 0); revoked.has(index); ) index++;
+      if (participantKeys.has(index) || indexesById.has(id) || enrolledKeys.has(toHex(key))) return;
+      if (revoked.has(index) || revoked.has(id)) return;
       participantKeys.set(index, key);
       enrolledKeys.add(toHex(key));
+      nextIndex = Math.max(nextIndex, index + 1);
+      if (id) indexesById.set(id, index);
     },
     order(order, logIndex) {
       const [sequenceNumber, [tag, ...fields]] = verifySigned(run.id, "order", order, run.ownerKey);
@@ -73,6 +81,13 @@ export function verifySignatures(run, commands) {
       if (tag === "pardon" && run.version > 1) pardonIndexes.add(logIndex);
       if (tag === "revoke") fields[0].forEach((index) => revoked.add(index));
       if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
+      if (tag === "revoke_invites" || tag === "reinstate_invites") {
+        const { invite_ids: ids = [], participant_indexes: indexes = [], min_assigned_index: min = 0 } = fields[0];
+        const names = [...indexes, ...ids.map(toHex).map((id) => indexesById.get(id) ?? id)];
+        if (tag === "reinstate_invites") names.forEach((name) => revoked.delete(name));
+        else if (indexes.some((index) => index >= min && !participantKeys.has(index))) return;
+        else names.forEach((name) => revoked.add(name));
+      }
       if (tag === "replace_beacon") {
         if (usedCommitments.has(toHex(fields[0]))) return;
         [ownerCommitment] = fields;

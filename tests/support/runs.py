@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from roundledger.protocol.beacon import BeaconChain, build_beacon_chain
 from roundledger.protocol.digests import hash_values
-from roundledger.protocol.enrollment import Invite, build_enrollment
+from roundledger.protocol.enrollment import Invite, InviteHolder, build_enrollment, build_invite_id
 from roundledger.protocol.manifest import Manifest, ManifestV2, Policy, PolicyV2, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import SigningKey
@@ -43,6 +43,17 @@ class KeyedRun:
         return build_enrollment(
             self.run, invite, derive_key("invite", index), self.get_participant_key(index)
         )
+
+    def build_id_enrollment(self, number, min_index=0, *, is_host=True, key_label="key"):
+        """Redeem an invite whose index the ledger assigns. `number` selects its id."""
+        invite_id = build_invite_id(self.owner_key.public_key, number.to_bytes(8))
+        holder, invite_key = (
+            InviteHolder(invite_id=invite_id, min_index=min_index),
+            derive_key("id", number),
+        )
+        invite = Invite(holder, is_host, False, invite_key.public_key)
+        signed_invite = self.owner_key.sign(self.run.run_id, invite)
+        return build_enrollment(self.run, signed_invite, invite_key, derive_key(key_label, number))
 
     def sign_as(self, participant_index, statement):
         return self.get_participant_key(participant_index).sign(self.run.run_id, statement)

@@ -2,7 +2,7 @@
 
 Start at `transition`, which applies an entry to the `state` through these rules:
 
-    participants                     enrollment and the owner's orders
+    participants, invites            enrollment and the owner's orders
     lifecycle                        the table of a round's phases
     rounds, admission, conditions    a round's steps, and the preconditions of each
     audits                           what is audited, by whom, and what a pass changes

@@ -2,20 +2,31 @@
 
 from typing import cast
 
+from roundledger.ledger.invites import list_selected_indexes
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import orders
 from roundledger.protocol.signatures import Signed
 
+_REVOCATIONS = orders.Revoke, orders.RevokeInvites
+_REINSTATEMENTS = orders.Reinstate, orders.ReinstateInvites
 
-def _undoes_action(later: orders.Action, earlier: orders.Action) -> bool:
+
+def _list_subjects(state: LedgerState, action: orders.Action) -> set[int | bytes]:
+    """Return the participant indexes and invite ids that a revocation or its reversal names."""
+    if isinstance(action, orders.Revoke | orders.Reinstate):
+        return set(action.participant_indexes)
+    if isinstance(action, orders.RevokeInvites | orders.ReinstateInvites):
+        return {*action.selection.invite_ids, *list_selected_indexes(state, action.selection)}
+    return set()
+
+
+def _undoes_action(state: LedgerState, later: orders.Action, earlier: orders.Action) -> bool:
+    if isinstance(earlier, _REVOCATIONS + _REINSTATEMENTS):
+        is_opposite = isinstance(earlier, _REVOCATIONS) != isinstance(later, _REVOCATIONS)
+        return is_opposite and bool(_list_subjects(state, earlier) & _list_subjects(state, later))
     match earlier, later:
-        case (orders.Revoke(first), orders.Reinstate(second)) | (
-            orders.Reinstate(first),
-            orders.Revoke(second),
-        ):
-            return not set(first).isdisjoint(second)
         case (orders.Pause(), orders.Resume()) | (
             orders.Resume(),
             orders.Pause() | orders.EndRun() | orders.HandOver(),
@@ -69,12 +80,11 @@ def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> N
 def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
     """Return False for a retry whose effect holds. Raise if no entry can give that effect."""
     order, applied = signed_order.body, [item.body for item in state.orders]
-    if isinstance(order.action, orders.Reinstate):
-        for index in order.action.participant_indexes:
-            if index in state.convictions:
-                raise RejectedCommandError(
-                    f"participant {index} is convicted, and `reinstate` undoes only a revocation"
-                )
+    if isinstance(order.action, _REINSTATEMENTS):
+        for index in sorted(state.convictions.keys() & _list_subjects(state, order.action)):
+            raise RejectedCommandError(
+                f"participant {index} is convicted, and `reinstate` undoes only a revocation"
+            )
     if order not in applied:
         check_new_order(state, signed_order)
         return True
@@ -84,7 +94,7 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
     )
     if (
         is_convicted_again
-        or any(_undoes_action(item.action, order.action) for item in later_orders)
+        or any(_undoes_action(state, item.action, order.action) for item in later_orders)
         or (isinstance(order.action, orders.Resume) and state.is_paused)
     ):
         message = f"order {order.sequence_number} was applied earlier and has been undone"

@@ -1,5 +1,6 @@
 """Enrollment and the owner's orders."""
 
+from collections.abc import Iterable
 from typing import cast
 
 from msgspec.structs import asdict, replace
@@ -8,6 +9,12 @@ from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.final_audits import discard_settled_audits
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
 from roundledger.ledger.audits.probation import check_inherited_probation, inherit_probation
+from roundledger.ledger.invites import (
+    assign_index,
+    check_enrollment,
+    check_selection,
+    list_selected_indexes,
+)
 from roundledger.ledger.retirement import check_retirement
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
@@ -28,12 +35,14 @@ from roundledger.protocol.orders import (
     Pause,
     Probation,
     Reinstate,
+    ReinstateInvites,
     RemoveData,
     ReplaceBeacon,
     ReplaceReplicaKey,
     Resume,
     Retire,
     Revoke,
+    RevokeInvites,
     Withdraw,
 )
 from roundledger.protocol.probation import InheritProbation
@@ -56,25 +65,36 @@ def refresh_roles(state: LedgerState, participant_index: ParticipantIndex) -> No
     audit_hooks.record_role_change(state, participant_index)
 
 
-def check_enrollment(state: LedgerState, enrollment: Enrollment) -> None:
-    index = enrollment.invite.body.participant_index
-    if index in state.participants:
-        raise RejectedCommandError(f"the invite of participant {index} is already redeemed")
-    if index in state.revocations:
-        raise RejectedCommandError(f"the invite of participant {index} is revoked")
-    if enrollment.public_key in state.enrolled_keys:
-        raise RejectedCommandError(f"key {enrollment.public_key.hex()} is already enrolled")
-
-
-def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
+def enroll_participant(state: LedgerState, enrollment: Enrollment) -> ParticipantIndex:
     check_enrollment(state, enrollment)
     invite = enrollment.invite.body
+    index = assign_index(state, invite)
     state.enrolled_keys[enrollment.public_key] = None
-    audits = audit_hooks.create_participant_audits(state, invite)
-    state.participants[invite.participant_index] = Participant(
-        enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, audits
+    audits = audit_hooks.create_participant_audits(state, index, invite)
+    state.participants[index] = Participant(
+        enrollment.public_key,
+        state.log_index,
+        invite.is_host,
+        invite.is_auditor,
+        audits,
+        invite_id=invite.invite_id,
+        has_fixed_index=invite.fixed_index is not None,
     )
-    refresh_roles(state, invite.participant_index)
+    refresh_roles(state, index)
+    return index
+
+
+def _change_revocations(
+    state: LedgerState, indexes: Iterable[ParticipantIndex], is_revoked: bool
+) -> None:
+    """An index that is not enrolled yet is that of an unredeemed invite which names it."""
+    for index in indexes:
+        if is_revoked:
+            state.revocations.setdefault(index, state.last_opened_round)
+        else:
+            state.revocations.pop(index, None)
+        if index in state.participants:
+            refresh_roles(state, index)
 
 
 def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
@@ -99,6 +119,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         check_removal(state, action)
     if isinstance(action, Pardon):
         check_pardon(state, action.participant_indexes)
+    if isinstance(action, RevokeInvites):
+        check_selection(state, action.selection)
     if isinstance(action, Retire):
         check_retirement(state)
     if isinstance(action, InheritProbation):
@@ -120,14 +142,15 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
     state.orders.append(signed_order)
     match signed_order.body.action:
         case Revoke(indexes) | Reinstate(indexes) as action:
-            # An index that is not enrolled yet names an unredeemed invite.
-            for index in indexes:
-                if isinstance(action, Revoke):
-                    state.revocations.setdefault(index, state.last_opened_round)
-                else:
-                    state.revocations.pop(index, None)
-                if index in state.participants:
-                    refresh_roles(state, index)
+            _change_revocations(state, indexes, isinstance(action, Revoke))
+        case RevokeInvites(selection):
+            unredeemed_ids = (i for i in selection.invite_ids if i not in state.invite_indexes)
+            state.revoked_invites.update(dict.fromkeys(unredeemed_ids))
+            _change_revocations(state, list_selected_indexes(state, selection), is_revoked=True)
+        case ReinstateInvites(selection):
+            for invite_id in selection.invite_ids:
+                state.revoked_invites.pop(invite_id, None)
+            _change_revocations(state, list_selected_indexes(state, selection), is_revoked=False)
         case Pardon(indexes):
             for index in dict.fromkeys(indexes):
                 apply_pardon(state, index)

@@ -26,6 +26,7 @@ from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import (
@@ -70,6 +71,9 @@ class Participant(Struct, array_like=True, gc=False):
     is_auditor: bool
     audits: ParticipantAudits
     credited_round_count: int = 0
+    invite_id: InviteId | None = None
+    # Its invite named its index, so a parent run may have had it.
+    has_fixed_index: bool = True
 
 
 class Contribution(Struct, array_like=True, gc=False):
@@ -255,6 +259,10 @@ class LedgerState(Struct):
     participants: dict[ParticipantIndex, Participant] = field(default_factory=dict)
     # A set in insertion order, so that a snapshot does not depend on the process's hash seed.
     enrolled_keys: dict[bytes, None] = field(default_factory=dict)
+    # See `invites`. The first has the redeemed ones, and the second only unredeemed ones.
+    invite_indexes: dict[bytes, ParticipantIndex] = field(default_factory=dict)
+    revoked_invites: dict[bytes, None] = field(default_factory=dict)
+    next_participant_index: int = 0
     # Enrolled with that role, and neither revoked nor convicted.
     active_hosts: set[ParticipantIndex] = field(default_factory=set)
     active_auditors: set[ParticipantIndex] = field(default_factory=set)

@@ -53,8 +53,7 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
         case entries.Tick():
             pass
         case entries.Enroll(enrollment):
-            participants.enroll_participant(state, enrollment)
-            convict_enrolled_keys(state, [enrollment.invite.body.participant_index])
+            convict_enrolled_keys(state, [participants.enroll_participant(state, enrollment)])
         case entries.ApplyOrder(order):
             participants.apply_order(state, order)
         case entries.ActivateRevision():

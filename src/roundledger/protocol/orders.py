@@ -3,6 +3,7 @@
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
+from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.probation import InheritProbation
@@ -21,6 +22,23 @@ class Reinstate(Record, frozen=True, tag="reinstate"):
     """Undo a revocation."""
 
     participant_indexes: tuple[ParticipantField, ...]
+
+
+class InviteSelection(NamedRecord, frozen=True, kw_only=True):
+    invite_ids: tuple[InviteId, ...] = ()
+    # From this index on, the ledger assigns them, so each must be enrolled.
+    min_assigned_index: Unsigned = 0
+    participant_indexes: tuple[ParticipantField, ...] = ()
+
+
+class RevokeInvites(Record, frozen=True, tag="revoke_invites"):
+    """`Revoke` for the participants, and for the invites that nobody has redeemed."""
+
+    selection: InviteSelection
+
+
+class ReinstateInvites(Record, frozen=True, tag="reinstate_invites"):
+    selection: InviteSelection
 
 
 class Pardon(Record, frozen=True, tag="pardon"):
@@ -167,6 +185,8 @@ class RemoveData(Record, frozen=True, tag="remove_data"):
 Action = (
     Revoke
     | Reinstate
+    | RevokeInvites
+    | ReinstateInvites
     | Pardon
     | Pause
     | Resume

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from roundledger.protocol.certificates import AncestorStatus, Cosigned, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord
+from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.manifest import Manifest, SignedManifest, compute_run_id
 from roundledger.protocol.orders import Order
@@ -12,10 +13,11 @@ from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed
 
 
 class KeyVerdict(NamedRecord, frozen=True, kw_only=True):
-    """A conviction in run `run_id`. An inherited invite keeps its index and its `invite_key`."""
+    """A conviction in run `run_id`. An inherited invite keeps its index, id and key."""
 
     conviction: Conviction
     has_false_pass: bool = False
+    invite_id: InviteId | None = None
     invite_key: PublicKey
     # The participant may have taken part in the parent of run `run_id`.
     is_inherited: bool = False

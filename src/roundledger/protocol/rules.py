@@ -49,8 +49,6 @@ class Rules:
     # From revision 2 on.
     # The ledger logs the verdicts of the run's ancestors, and the owner can retire the run.
     logs_ancestors: bool = False
-    # An invite has an id, and its enrollment gets the next participant index.
-    assigns_participant_indexes: bool = False
     # A key's first false header, or a plug-in's equivocation without a trial, leads to probation.
     grants_probation: bool = False
     # Audits wait only for keys that were online for many rounds, and not for a crowd that left.
@@ -88,7 +86,6 @@ REVISION_1 = replace(
 REVISION_2 = replace(
     REVISION_1,
     logs_ancestors=True,
-    assigns_participant_indexes=True,
     waits_for_established_auditors=True,
     audits_final_work=True,
 )

@@ -22,6 +22,8 @@ BURST_REQUEST_COUNT = 200
 BYTES_PER_REQUEST = MEBIBYTE
 MAX_DELAY_MS = 20_000
 MAX_TRACKED_KEY_COUNT = 16_384
+# A participant index, or the id of an invite that has none yet.
+RequestKey = int | bytes | None
 
 
 class KeyLimiter:
@@ -32,18 +34,16 @@ class KeyLimiter:
 
     def __init__(self, get_position: Callable[[], Position]) -> None:
         self.get_position = get_position
-        # By address and participant index: when the budget will be zero.
-        self._due_ms: LruCache[tuple[str, int | None], int] = LruCache(MAX_TRACKED_KEY_COUNT)
+        # By address and key: when the budget will be zero.
+        self._due_ms: LruCache[tuple[str, RequestKey], int] = LruCache(MAX_TRACKED_KEY_COUNT)
 
-    def track_request(
-        self, participant_index: int | None, request_count: int = 1
-    ) -> "TrackedRequest":
+    def track_request(self, key_id: RequestKey, request_count: int = 1) -> "TrackedRequest":
         """Return a context for the handler, whose end waits unless it has set `has_effect`."""
-        return TrackedRequest(self, participant_index, request_count)
+        return TrackedRequest(self, key_id, request_count)
 
-    async def delay_reply(self, participant_index: int | None, request_count: int = 1) -> None:
+    async def delay_reply(self, key_id: RequestKey, request_count: int = 1) -> None:
         """None stands for all requests that no participant has signed."""
-        key, now_ms = (caller_address.get(), participant_index), get_monotonic_ms()
+        key, now_ms = (caller_address.get(), key_id), get_monotonic_ms()
         due_ms = now_ms - BURST_REQUEST_COUNT * REQUEST_INTERVAL_MS
         if (previous_ms := self._due_ms.get(key)) is not None:
             due_ms = max(due_ms, previous_ms)
@@ -55,7 +55,7 @@ class KeyLimiter:
 @dataclass(slots=True)
 class TrackedRequest:
     limiter: KeyLimiter
-    participant_index: int | None
+    key_id: RequestKey
     request_count: int
     has_effect: bool = False
 
@@ -73,6 +73,6 @@ class TrackedRequest:
         elif isinstance(error, RequestError):
             # The refusal is true of this state, and maybe not of the one after the delay.
             error.position = error.position or self.limiter.get_position()
-            await self.limiter.delay_reply(self.participant_index, self.request_count)
+            await self.limiter.delay_reply(self.key_id, self.request_count)
         elif error is None and not self.has_effect:
-            await self.limiter.delay_reply(self.participant_index, self.request_count)
+            await self.limiter.delay_reply(self.key_id, self.request_count)

@@ -131,7 +131,9 @@ async def fetch_checkpoint(
         certificate = await _select_certificate(session, certificate, selection)
         finalization, notices = certificate.finalization, []
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
-    logged = certificate.finalization.ancestors if certificate else ()
+    logged = (
+        certificate.finalization if certificate else await Reader(session).fetch_incidents()
+    ).ancestors
     ancestry = await fetch_ancestry(run.manifest, selection.ancestors, logged=logged)
     _check_ancestry(ancestry, selection)
     recipe = run.manifest.recipe

@@ -23,9 +23,11 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import AuditPolicy
 
 
-def create_participant_audits(state: LedgerState, invite: Invite) -> ParticipantAudits:
-    rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
-    probation_count = find_inherited_count(state, invite.participant_index)
+def create_participant_audits(
+    state: LedgerState, index: ParticipantIndex, invite: Invite
+) -> ParticipantAudits:
+    rank_key = int.from_bytes(hash_values("rank", state.run_id, index)[:7])
+    probation_count = find_inherited_count(state, index)
     return ParticipantAudits(rank_key, invite.invite_key, probation_count=probation_count)
 
 

@@ -170,8 +170,9 @@ def convict_enrolled_keys(state: LedgerState, indexes: Sequence[ParticipantIndex
     """Apply the pending verdicts on `indexes`. Call also after an enrollment."""
     verdicts: list[KeyVerdict] = []
     for index in filter(state.participants.__contains__, indexes):
+        invite = state.participants[index].invite_id, state.participants[index].audits.invite_key
         for item in state.related.verdicts.get(index, ()):
-            is_same_key = item.verdict.invite_key == state.participants[index].audits.invite_key
+            is_same_key = (item.verdict.invite_id, item.verdict.invite_key) == invite
             if item.is_pending and is_same_key and not state.is_retired:
                 verdicts.append(item.verdict)
             item.is_pending = False

@@ -35,11 +35,13 @@ def _iterate_own_verdicts(state: LedgerState) -> Iterable[KeyVerdict]:
     for conviction in (*(i.conviction for i in list_pardons(state)), *state.convictions.values()):
         index, has_false_pass = conviction.participant_index, _has_own_false_pass(state, conviction)
         if has_false_pass or conviction.offence is not Offence.RELATED_RUN:
+            participant = state.participants[index]
             yield KeyVerdict(
                 conviction=conviction,
                 has_false_pass=has_false_pass,
-                invite_key=state.participants[index].audits.invite_key,
-                is_inherited=state.manifest.parent is not None,
+                invite_id=participant.invite_id,
+                invite_key=participant.audits.invite_key,
+                is_inherited=participant.has_fixed_index and state.manifest.parent is not None,
                 is_pardoned=_has_inherited_pardon(state, index, conviction.log_index),
                 run_id=state.run_id,
             )

@@ -3,7 +3,7 @@
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.encoding import Message, Record, Unsigned
-from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.enrollment import Invite, InviteHolder
 from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
@@ -37,7 +37,8 @@ class Takedowns(Reply, frozen=True):
 class InviteClaim(Statement, frozen=True):
     DOMAIN = "invite-claim"
 
-    participant_index: ParticipantField
+    # As in the parent run's invite.
+    holder: ParticipantField | InviteHolder
 
 
 class InheritedInvite(Record, frozen=True):

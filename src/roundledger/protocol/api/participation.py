@@ -32,6 +32,10 @@ class EnrollRequest(Message, frozen=True):
     enrollment: Enrollment
 
 
+class EnrollReply(Reply, frozen=True):
+    participant_index: ParticipantField
+
+
 class Presence(Statement, frozen=True):
     """Marks a participant as live. It is never published, so one signature serves every poll."""
 
@@ -128,7 +132,7 @@ class OrderRequest(Message, frozen=True):
 ENROLL = Endpoint(
     "enroll",
     EnrollRequest,
-    Reply,
+    EnrollReply,
     "Redeem an invite. Repeating the request with the same key succeeds.",
     Route(NodeRole.REPLICA, "POST", "/v1/enrollments", needs_version=True),
 )

@@ -4,10 +4,11 @@ from enum import StrEnum
 
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.health import Problem
-from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.certificates import AncestorStatus, Certificate, InclusionProof
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.history import (
     Advisory,
     CommittedRound,
@@ -173,6 +174,8 @@ class ParticipantReply(Reply, frozen=True):
     credited_round_count: Unsigned
     # This many of its next contributions are audited twice.
     probation_count: Unsigned = 0
+    # None for an invite that named its index.
+    invite_id: InviteId | None = None
     probation: ProbationStatus = ProbationStatus.AVAILABLE
 
 
@@ -184,6 +187,8 @@ class IncidentsReply(Reply, frozen=True):
     variations: tuple[Variation, ...] = ()
     withdrawals: tuple[Withdraw, ...] = ()
     pardons: tuple[PardonedConviction, ...] = ()
+    # As in a certificate.
+    ancestors: tuple[AncestorStatus, ...] = ()
 
 
 class EntriesRead(Read, frozen=True):

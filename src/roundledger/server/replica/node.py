@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.invites import GET_INVITE
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.draws import RequestRechecks
@@ -303,6 +304,7 @@ class Replica:
         bind(reads.LIST_ROUNDS, self._reads.list_rounds)
         bind(reads.GET_ROUND, self._reads.get_round)
         bind(reads.GET_PARTICIPANT, self._reads.get_participant)
+        bind(GET_INVITE, self._reads.get_invite)
         bind(reads.GET_INCIDENTS, self._reads.get_incidents)
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)

@@ -12,8 +12,8 @@ from roundledger.ledger.disputes import (
     check_replayed_challenge,
     has_varied,
 )
+from roundledger.ledger.invites import check_enrollment
 from roundledger.ledger.order_effects import check_new_order
-from roundledger.ledger.participants import check_enrollment
 from roundledger.ledger.related_runs.commands import check_related_command
 from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.state import LedgerState, RejectedCommandError

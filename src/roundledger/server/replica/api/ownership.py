@@ -5,6 +5,7 @@ from bisect import bisect_right
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.enrollment import InviteHolder, format_invite_id
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
@@ -17,7 +18,8 @@ MAX_LISTED_ORDER_BYTES = 64 * 1024
 
 class OwnershipService:
     def __init__(self, context: NodeContext, applier: Applier) -> None:
-        self._invites = context.inherited_invites
+        invites = context.inherited_invites.values()
+        self._invites = {i.invite.body.invite_id or i.invite.body.holder: i for i in invites}
         self._applier = applier
         self._state = applier.state
 
@@ -28,12 +30,14 @@ class OwnershipService:
         service.bind(ownership.CLAIM_INVITE, self.claim_invite)
 
     async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
-        index = request.claim.body.participant_index
+        holder = request.claim.body.holder
+        key = holder.invite_id if isinstance(holder, InviteHolder) else holder
         if not self._invites and self._state.manifest.parent:
             # The claimant takes a refusal as final, and another replica may have the file.
             raise UnavailableError("this replica has no inherited invites in keys/invites.bin")
-        if (inherited := self._invites.get(index)) is None:
-            raise InvalidRequestError(f"the run has inherited no participant {index}")
+        if (inherited := self._invites.get(key)) is None:
+            name = format_invite_id(key) if isinstance(key, bytes) else key
+            raise InvalidRequestError(f"the run has inherited no participant {name}")
         verify_signature(self._state.run_id, request.claim, inherited.public_key)
         return ownership.ClaimReply(self._state.position, inherited.invite)
 

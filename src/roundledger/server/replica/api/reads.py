@@ -13,9 +13,12 @@ from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.certification import list_voided_contributions, list_withdrawals
+from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.invites import InviteRead
+from roundledger.protocol.enrollment import format_invite_id
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -128,6 +131,15 @@ class ReadService:
         await self._applier.prepare_read(request)
         return summarize_participant(self._state, request.participant_index)
 
+    async def get_invite(self, request: InviteRead) -> reads.ParticipantReply:
+        indexes = self._state.invite_indexes
+        if request.invite_id not in indexes:
+            await self._applier.synchronize()
+        await self._applier.prepare_read(request)
+        if request.invite_id not in indexes:
+            raise NotFoundError(f"invite {format_invite_id(request.invite_id)} is not redeemed")
+        return summarize_participant(self._state, indexes[request.invite_id])
+
     async def get_incidents(self, request: Read) -> reads.IncidentsReply:
         await self._applier.prepare_read(request)
         state = self._state
@@ -140,6 +152,7 @@ class ReadService:
             tuple(state.variations),
             withdrawals=list_withdrawals(state),
             pardons=tuple(list_pardons(state)),
+            ancestors=list_ancestor_statuses(state),
         )
 
     async def _load_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:

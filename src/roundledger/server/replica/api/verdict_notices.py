@@ -6,6 +6,7 @@ from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements
 from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
 from roundledger.ledger.related_runs.verdicts import list_verdicts
+from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.protocol.api import related_runs
 from roundledger.protocol.api.common import Read, Reply
@@ -79,6 +80,8 @@ class VerdictNoticeService:
     async def _submit_command(self, command: RecordReport | RecordClosing) -> Reply:
         verify_command_signatures(self._run, self._state, command)
         await self._applier.synchronize()
+        if needs_revision(self._state):
+            raise UnavailableError("the leader has yet to log the latest revision")
         try:
             check_related_command(self._state, command)
         except NoEffectError:

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.ledger import disputes, participants
+from roundledger.ledger import disputes, invites
 from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.audits.state import Audit
@@ -91,21 +91,25 @@ class WriteService:
     async def run(self) -> None:
         await self._passes.run()
 
-    async def enroll(self, request: participation.EnrollRequest) -> Reply:
+    async def enroll(self, request: participation.EnrollRequest) -> participation.EnrollReply:
+        state, invite = self._state, request.enrollment.invite.body
         enrollment, command = request.enrollment, entries.Enroll(request.enrollment)
 
         async def build_command() -> Command | None:
-            enrolled = self._state.participants.get(enrollment.invite.body.participant_index)
-            if enrolled and enrolled.public_key == enrollment.public_key:
+            index = invites.find_enrolled_index(state, invite)
+            if index is not None and state.participants[index].public_key == enrollment.public_key:
                 return None
-            participants.check_enrollment(self._state, enrollment)
+            invites.check_enrollment(state, enrollment)
             return command
 
-        async with self._limiter.track_request(enrollment.invite.body.participant_index) as tracked:
+        async with self._limiter.track_request(invite.invite_id or invite.fixed_index) as tracked:
             await self._verify_signatures(command)
             async with self._enrollment_permits:
                 await self._log_inherited_orders()
-                return await self._submit_command(build_command, tracked)
+                reply = await self._submit_command(build_command, tracked)
+            index = invites.find_enrolled_index(state, invite)
+            assert index is not None
+            return participation.EnrollReply(reply.position, index)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
         order, authorization = split_authorization(request.order)

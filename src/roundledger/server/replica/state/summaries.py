@@ -73,6 +73,7 @@ def summarize_participant(state: LedgerState, index: ParticipantIndex) -> Partic
         is_revoked=index in state.revocations,
         conviction=state.convictions.get(index),
         credited_round_count=participant.credited_round_count,
+        invite_id=participant.invite_id,
         probation=state.audits.get_probation_status(index),
         probation_count=participant.audits.probation_count,
     )
