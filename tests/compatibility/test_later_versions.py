@@ -129,7 +129,7 @@ def test_export_does_not_repair_a_later_export(root, key_option):
 
 
 def test_verify_refuses_a_checkpoint(root, key_option):
-    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9203')
+    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9263')
     assert re.search(EXPECTED_MESSAGE, run_failing("verify", root / "checkpoint", *key_option))
 
 
@@ -159,8 +159,8 @@ def test_file_of_a_run_directory_is_refused(root, pattern):
 def test_manifest_of_a_later_ledger_is_refused(root):
     path = root / "run/manifest.bin"
     manifest, signature = read_record_file(path, "manifest", list)
-    write_record_file(path, "manifest", [[3, *manifest[1:]], signature])
-    with pytest.raises(ConfigurationError, match="version 3; this release reads versions 1 to 2"):
+    write_record_file(path, "manifest", [[4, *manifest[1:]], signature])
+    with pytest.raises(ConfigurationError, match="version 4; this release reads versions 1 to 3"):
         RunDirectory(root / "run").read_run()
 
 

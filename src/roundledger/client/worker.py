@@ -107,7 +107,8 @@ def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, .
         case VerifyProof(run_id, proof, public_key):
             verify_fraud_proof(run_id, program, proof, public_key)
         case VerifyProgram():
-            verify_installed_program(program, setup.manifest.program_digest)
+            digests = setup.manifest.extensions.self_test_digests
+            verify_installed_program(program, setup.manifest.program_digest, digests)
         case ProbeSlot(slot_index):
             return (hash_values("probe", Probe(program).compute_trace(slot_index)),)
     return ()

@@ -23,6 +23,7 @@ from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner
 from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import ManifestExtensions
 from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.signatures import parse_public_key
 from roundledger.storage.dataset_shards import ShardedDataset
@@ -141,6 +142,8 @@ def _write_run(
     if model and parent and settings.parent:
         parent.verify_model_files(path / settings.parent.checkpoint, model.source_files)
     originals: list[bytes] = []
+    old_manifest = predecessor.owner.run.manifest if predecessor else None
+    signed_test = model.plan_signed_test(old_manifest) if model else None
     if model:
         plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
         for line in model.check_data():
@@ -159,8 +162,10 @@ def _write_run(
         parent_run.check_mirror(recipe)
     for item in parent.ancestry.certificates if parent else ():
         ParentRun(item.run.manifest).check_mirror(recipe)
+    test_digests = signed_test.compute_digests(report_note) if signed_test else ()
+    extensions = ManifestExtensions(self_test_digests=test_digests)
     # Every check precedes the end of the predecessor.
-    unsigned = UnsignedRun(settings, recipe, predecessor.owner if predecessor else None)
+    unsigned = UnsignedRun(settings, recipe, predecessor.owner if predecessor else None, extensions)
     fingerprints: list[Fingerprint] = []
     open_datasets = partial(_open_datasets, recipe, shards_path, text, originals)
     if predecessor:

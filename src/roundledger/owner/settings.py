@@ -121,6 +121,9 @@ class ModelSettings(Struct, frozen=True, forbid_unknown_fields=True):
     license_file: str | None = None
     # Where you will publish the directory `shards`, on a static or S3 server.
     dataset_url: DatasetUrl | None = None
+    # Compute two steps of the model twice on this CPU, and sign their digests for the self-test.
+    # Without them, every GPU host repeats those steps on its own CPU at each start.
+    sign_self_test: bool = True
 
 
 class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -22,7 +22,14 @@ from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, ManifestV2, Run, sign_manifest
+from roundledger.protocol.manifest import (
+    Manifest,
+    ManifestExtensions,
+    ManifestV2,
+    Run,
+    add_extensions,
+    sign_manifest,
+)
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
@@ -66,10 +73,17 @@ def _declare_second_copy(nodes: NodeSettings, recipe: RecipeV2) -> NodeSettings:
 class UnsignedRun:
     """A run that is valid but for its initial checkpoint. It keeps the key of `predecessor`."""
 
-    def __init__(self, settings: RunSettings, recipe: RecipeV2, predecessor: Owner | None) -> None:
+    def __init__(
+        self,
+        settings: RunSettings,
+        recipe: RecipeV2,
+        predecessor: Owner | None,
+        extensions: ManifestExtensions,
+    ) -> None:
         self.placement = plan_placement(settings.cluster, recipe.stripe_count)
         self._settings = replace(settings, nodes=_declare_second_copy(settings.nodes, recipe))
         self._predecessor = predecessor
+        self._extensions = extensions
         self._owner_seed = predecessor.get_seed() if predecessor else generate_seed()
         self._owner_key = SigningKey(self._owner_seed)
         self._replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
@@ -128,7 +142,7 @@ class UnsignedRun:
                 parent_urls=parent.urls,
                 initial_step_count=parent.step_count,
             )
-        return sign_manifest(manifest, self._owner_key)
+        return sign_manifest(add_extensions(manifest, self._extensions), self._owner_key)
 
     def _write_owner(self, staged: RunDirectory, run: Run, parent: ParentCheckpoint | None) -> None:
         participants, actions = (parent.participants, parent.actions) if parent else ((), ())

@@ -12,7 +12,7 @@ import msgspec
 
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
+from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     RoundField,
@@ -29,7 +29,7 @@ from roundledger.protocol.signatures import (
 )
 from roundledger.protocol.versions import UnsupportedManifestError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MAX_REPLICA_COUNT = 9
 MILLION = 1_000_000
 PartsPerMillion = Annotated[int, msgspec.Meta(ge=0, le=MILLION)]
@@ -122,6 +122,13 @@ class ParentLink(Record, frozen=True):
     unaudited_count: Unsigned
 
 
+class ManifestExtensions(NamedRecord, frozen=True, kw_only=True):
+    """What a version 3 manifest adds."""
+
+    # `device_test.compute_test_digests` on the owner's CPU. Nobody signs with other ones.
+    self_test_digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=16)] = ()
+
+
 class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
     DOMAIN = "manifest"
     RULES_BY_REVISION: ClassVar[tuple[Rules, ...]] = (VERSION_1,)
@@ -176,6 +183,10 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
         return ()
 
     @property
+    def extensions(self) -> ManifestExtensions:
+        return ManifestExtensions()
+
+    @property
     def has_stored_weights(self) -> bool:
         """Whether the initial weights come from files and not from the program."""
         return bool(self.parent or self.recipe.base_model)
@@ -205,6 +216,18 @@ class ManifestV2(Manifest, frozen=True, tag=2):
     initial_step_count: Unsigned = 0
 
 
+class ManifestV3(ManifestV2, frozen=True, tag=3):
+    """It has the rules of version 2. Only a run that sets an extension has this version."""
+
+    extensions: ManifestExtensions = ManifestExtensions()
+
+
+def add_extensions(manifest: ManifestV2, extensions: ManifestExtensions) -> ManifestV2:
+    if extensions == ManifestExtensions():
+        return manifest
+    return ManifestV3(**msgspec.structs.asdict(manifest), extensions=extensions)
+
+
 class UnsupportedManifest(
     msgspec.Struct, array_like=True, tag_field="format_version", tag=FORMAT_VERSION + 1
 ):
@@ -221,7 +244,7 @@ if TYPE_CHECKING:
     AnyManifest: TypeAlias = Manifest
 else:
     # The type of a field that is decoded: msgspec needs every version listed.
-    AnyManifest = Manifest | ManifestV2 | UnsupportedManifest
+    AnyManifest = Manifest | ManifestV2 | ManifestV3 | UnsupportedManifest
 SignedManifest: TypeAlias = Signed[AnyManifest]
 
 

@@ -5,7 +5,7 @@ therefore identifies its release, and only the first half its behaviour.
 """
 
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from importlib import invalidate_caches
 from importlib.metadata import EntryPoint, entry_points
@@ -18,6 +18,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.storage.dependency_monitor import DependencyMonitor, InstallationState
 from roundledger.storage.imported_files import list_replaced_modules
 from roundledger.storage.load_monitor import LoadMonitor, find_outdated_file
+from roundledger.training.device_test import verify_device
 from roundledger.training.program import Program
 from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class, is_built_in
 from roundledger.training.self_test import compute_program_digest, verify_program
@@ -199,8 +200,15 @@ def verify_behavior(program: Program, program_digest: Digest | None) -> Digest:
     return verify_program(program, program_digest)
 
 
-def verify_installed_program(program: Program, program_digest: Digest | None) -> None:
+def verify_installed_program(
+    program: Program, program_digest: Digest | None, self_test_digests: Sequence[Digest] = ()
+) -> None:
     """Raise `VerificationError` unless this machine may sign results of `program`."""
+    _verify_release(program, program_digest)
+    verify_device(program, self_test_digests)
+
+
+def _verify_release(program: Program, program_digest: Digest | None) -> None:
     behavior_digest, name = verify_behavior(program, program_digest), program.recipe.program.name
     # A manifest from before releases were pinned has the whole digest of the behaviour.
     if program_digest is None or program_digest == behavior_digest:

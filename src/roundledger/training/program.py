@@ -102,6 +102,13 @@ class Program(ABC):
     def run_self_test(self) -> None:  # noqa: B027
         """Raise `VerificationError` unless `device` computes exactly at this run's shapes."""
 
+    def get_device_test_recipe(self) -> Recipe | None:
+        """Return a short contribution at full size, on which every device must match a CPU.
+
+        It may read `device_test.DEVICE_TEST_BYTES` of the dataset. None: there is no such test.
+        """
+        return None
+
     def get_probe_recipe(self) -> Recipe:
         """Return the recipe of the contributions that test this program at each start.
 

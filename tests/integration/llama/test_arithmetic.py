@@ -10,7 +10,7 @@ import pytest
 import torch
 
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.training.llama.builder import Call, Symbol
+from roundledger.training.llama.calls import Call, Symbol
 from roundledger.training.llama.evaluation import compute_mean_loss
 from roundledger.training.llama.fused import load_weights
 from roundledger.training.llama.model import GradientPass

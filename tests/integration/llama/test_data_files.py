@@ -65,7 +65,7 @@ def test_a_cloned_repository_gives_only_its_data_and_init_lists_it(tmp_path, mod
     recipe = RunDirectory(tmp_path / "run").read_run().manifest.recipe
     tokens = np.concatenate(read_tokens(tmp_path / "run/shards", recipe))
     assert decode_documents(model_path, tokens) == DOCUMENTS
-    assert result.stderr.splitlines() == [
+    assert result.stderr.splitlines()[:5] == [
         f"Training data, in {tmp_path}/dataset/data:",
         "  train.jsonl: 4.8 kB, 30 documents",
         *(

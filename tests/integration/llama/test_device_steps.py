@@ -3,6 +3,7 @@
 import pytest
 
 from roundledger.protocol.errors import VerificationError
+from roundledger.training.device_test import verify_device
 from roundledger.training.llama import fused
 from roundledger.training.llama.runtime import load_backend
 from tests.integration.llama.support import create_program
@@ -32,7 +33,7 @@ def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
     program = create_program()
     program.device = "faulty"
     with pytest.raises(VerificationError, match=f"step {faulty_step} differently from the CPU"):
-        program.run_self_test()
+        verify_device(program, ())
 
 
 def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
@@ -49,7 +50,7 @@ def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
     program = create_program({"layer_count": 3})
     program.device = "faulty"
     with pytest.raises(VerificationError, match="differently from the CPU"):
-        program.run_self_test()
+        verify_device(program, ())
 
 
 def test_fault_in_a_later_stripe_is_found(monkeypatch):
@@ -63,7 +64,7 @@ def test_fault_in_a_later_stripe_is_found(monkeypatch):
         monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
     program = create_program({"layer_count": 3, "local_steps": 5})
     program.device = "correct"
-    program.run_self_test()
+    verify_device(program, ())
     program.device = "faulty"
     with pytest.raises(VerificationError, match="step 2 differently from the CPU"):
-        program.run_self_test()
+        verify_device(program, ())

@@ -25,6 +25,7 @@ from roundledger.owner.models.data_files import (
     list_data_files,
 )
 from roundledger.owner.models.documents import refuse_lfs_pointer
+from roundledger.owner.models.signed_test import SignedTest
 from roundledger.owner.models.sources import (
     check_tied_head,
     locate_files,
@@ -37,6 +38,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES
+from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import (
     LICENSE_NAME,
     MAX_MODEL_FILE_BYTES,
@@ -106,7 +108,7 @@ class ModelPreparation:
             self._tokenizer.check_delimiters()
         self._training = _add_model_settings(training, configuration.build_settings())
         self._shards = ShardSpec(url=model.dataset_url)
-        self._text_field = model.text_field
+        self._text_field, self._signs_self_test = model.text_field, model.sign_self_test
         validation = list_data_files(run_directory, model.validation_data)
         held_out = {item.resolve() for item in validation.paths}
         data = list_data_files(run_directory, model.data)
@@ -128,6 +130,9 @@ class ModelPreparation:
 
     def select_weights(self, recipe: RecipeV2) -> StripeSource | None:
         return partial(read_stripe, self._weights_paths, recipe) if self._base_model else None
+
+    def plan_signed_test(self, predecessor: Manifest | None) -> SignedTest | None:
+        return SignedTest(self.draft, predecessor) if self._signs_self_test else None
 
     def check_data(self) -> list[str]:
         """Read every data file, and return the lines that tell the owner what the run uses."""

@@ -108,8 +108,9 @@ class Evaluator:
         self._engine.reschedule_jobs()
 
     async def run_self_test(self) -> None:
-        program_digest = self._run.manifest.program_digest
-        await asyncio.to_thread(verify_installed_program, self.resources.program, program_digest)
+        manifest = self._run.manifest
+        digests = manifest.program_digest, manifest.extensions.self_test_digests
+        await asyncio.to_thread(verify_installed_program, self.resources.program, *digests)
         if not self._engine.verify_environment and (
             guard := create_release_guard(self._run.manifest.recipe.program.name)
         ):

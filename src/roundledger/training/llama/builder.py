@@ -5,8 +5,7 @@ that it depends on. That gives a slab of the output, which is then cropped to th
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
 from functools import cache
 from importlib.util import find_spec
 from typing import Any, NamedTuple
@@ -17,33 +16,13 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES
 from roundledger.training.graph import Operation, OperationContext, Tiling
 from roundledger.training.hash_tree import LEAF_BYTES
+from roundledger.training.llama.calls import Call, Symbol, list_symbols
 from roundledger.training.values import Region, Shape, Value, ValueType, crop_value
 
 # An output tile shrinks until it needs at most this much of each input, or one strip of its tiles.
 STRIP_BYTES = 512 * 1024
 # The rest of a witness is left for the state's opening and the claimed leaf.
 MAX_REGION_BYTES = MAX_WITNESS_BYTES - 256 * 1024
-
-
-@dataclass(frozen=True)
-class Symbol:
-    name: str
-    type: ValueType
-
-    @property
-    def shape(self) -> Shape:
-        return self.type.shape
-
-    @property
-    def region(self) -> Region:
-        return tuple(map(range, self.shape))
-
-
-class Call(NamedTuple):
-    """A backend function, and arguments in whose nested tuples the symbols stand for tensors."""
-
-    function_name: str
-    arguments: tuple[Any, ...]
 
 
 class Slab(NamedTuple):
@@ -61,18 +40,6 @@ def require_modules(*names: str) -> None:
             f"program 'llama' needs {', '.join(missing_names)} here; "
             'in the source directory of roundledger, run: pip install ".[llama]"'
         )
-
-
-def iterate_leaves(tree: Any) -> Iterator[Any]:
-    if isinstance(tree, tuple | list):
-        for item in tree:
-            yield from iterate_leaves(item)
-    elif tree is not None:
-        yield tree
-
-
-def list_symbols(call: Call) -> list[Symbol]:
-    return [item for item in iterate_leaves(call.arguments) if isinstance(item, Symbol)]
 
 
 @cache

@@ -15,7 +15,8 @@ from roundledger.training.graph import (
     get_base_name,
     get_update_name,
 )
-from roundledger.training.llama.builder import Call, Symbol, require_modules
+from roundledger.training.llama.builder import require_modules
+from roundledger.training.llama.calls import Call, Symbol
 from roundledger.training.values import Region, Value, ValueType
 
 # The codecs run on the CPU, while a GPU waits.

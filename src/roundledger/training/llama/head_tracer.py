@@ -4,14 +4,8 @@ from functools import partial
 
 import numpy as np
 
-from roundledger.training.llama.builder import (
-    Call,
-    OperationBuilder,
-    Slab,
-    Symbol,
-    build_matrix_type,
-    list_symbols,
-)
+from roundledger.training.llama.builder import OperationBuilder, Slab, build_matrix_type
+from roundledger.training.llama.calls import Call, Symbol, list_symbols
 from roundledger.training.llama.dimensions import Rope
 from roundledger.training.llama.model import BFLOAT16, Quantized
 from roundledger.training.values import Region, Shape, ValueType

@@ -13,7 +13,8 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import Dataset
 from roundledger.training.graph import Operation, OperationContext, Step, get_base_name
-from roundledger.training.llama.builder import Symbol, build_matrix_type, require_modules
+from roundledger.training.llama.builder import build_matrix_type, require_modules
+from roundledger.training.llama.calls import Symbol
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
 from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
@@ -24,7 +25,7 @@ from roundledger.training.llama.windows import (
     select_windows,
 )
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
-from roundledger.training.program import Program, Setting, Settings, create_initial_stripe
+from roundledger.training.program import Program, Setting, Settings
 from roundledger.training.values import ResidentValue, Shape, Value, ValueType
 from roundledger.training.weights import Weights
 
@@ -71,20 +72,23 @@ class LlamaProgram(Program):
 
     def run_self_test(self) -> None:
         require_modules("torch")
-        from roundledger.training.llama.self_test import compare_backend, compare_devices
+        from roundledger.training.llama.self_test import compare_backend
 
         # All layers have the same shapes, and only the first step differs from the others.
         program = LlamaProgram(self._replace_settings({"layer_count": 1, "local_steps": 2}))
         program.device = self.device
         compare_backend(program, [program.create_initial_weights(range(program.parameter_count))])
-        if self.device != "cpu":
-            # The largest offsets and addresses occur only at the full depth.
-            recipe = self._replace_settings({"local_steps": min(2, self.dimensions.local_steps)})
-            recipe = replace(recipe, stripe_bounds=self.recipe.stripe_bounds)
-            program = LlamaProgram(recipe)
-            program.device = self.device
-            stripes = [create_initial_stripe(self, index) for index in range(recipe.stripe_count)]
-            compare_devices(program, LlamaProgram(recipe), stripes)
+
+    def get_device_test_recipe(self) -> Recipe:
+        """The largest offsets and addresses occur only at the full depth."""
+        settings = {
+            "local_steps": min(2, self.dimensions.local_steps),
+            "training_tokens": 2**15,
+            "validation_tokens": 2**13,
+            "slot_count": 1,
+            "held_out_windows": 1,
+        }
+        return replace(self._replace_settings(settings), stripe_bounds=self.recipe.stripe_bounds)
 
     def get_probe_recipe(self) -> Recipe:
         names = ("local_steps", "batch_size", "width", "layer_count", "kv_head_count", "mlp_width")

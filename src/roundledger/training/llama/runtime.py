@@ -14,7 +14,7 @@ from torch.overrides import TorchFunctionMode
 
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.training.llama import reference
-from roundledger.training.llama.builder import Call, Symbol, iterate_leaves
+from roundledger.training.llama.calls import Call, Symbol, iterate_leaves
 from roundledger.training.llama.model import Backend, Quantized
 from roundledger.training.values import Value
 

@@ -1,6 +1,6 @@
 """Compares a device's kernels with what the referee would compute, at a run's own shapes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
-from roundledger.training.graph import Operation, OperationContext
+from roundledger.training.graph import Graph, Operation, OperationContext
 from roundledger.training.program import Program
 from roundledger.training.tiles import ValueTree, get_tiling
 from roundledger.training.values import Value, select_region
@@ -22,8 +22,8 @@ def compare_backend(
 ) -> None:
     """Run the first step fused, then operation by operation, and recompute tiles of each."""
     graph, step = program.graph, program.graph.steps[0]
-    context, digests = _build_context(program, 0), next(_hash_steps(program, stripes))
-    values = dict(zip(graph.base_names, stripes, strict=True))
+    context, values = _build_context(program), dict(zip(graph.base_names, stripes, strict=True))
+    digests = _hash_fused_step(graph, context, values)
     for operation in step.operations:
         inputs = [values[name] for name in operation.inputs]
         values[operation.name] = output = operation.compute(context, *inputs)
@@ -39,35 +39,20 @@ def compare_backend(
             del values[name]
 
 
-def compare_devices(program: Program, cpu_program: Program, stripes: Sequence[Value]) -> None:
-    """Compare every whole step, which also exposes a fault that affects only a few tiles."""
-    pairs = zip(_hash_steps(program, stripes), _hash_steps(cpu_program, stripes), strict=True)
-    for step_index, (actual, expected) in enumerate(pairs):
-        if actual != expected:
-            raise VerificationError(
-                f"device {program.device!r} computed step {step_index} differently from the CPU; "
-                "its contributions would fail audits"
-            )
-
-
-def _build_context(program: Program, step_index: int) -> OperationContext:
-    byte_count = sum(map(len, program.graph.select_data([step_index], 1, 0)))
+def _build_context(program: Program) -> OperationContext:
+    byte_count = sum(map(len, program.graph.select_data([0], 1, 0)))
     return OperationContext(
         Slot(RoundNumber(1), bytes(32), ParticipantIndex(0)),
         create_hasher("self-test").digest(byte_count),
     )
 
 
-def _hash_steps(program: Program, stripes: Sequence[Value]) -> Iterator[dict[str, Digest]]:
-    """Yield the digests of the outputs of each fused step."""
-    graph = program.graph
-    values = dict(zip(graph.base_names, stripes, strict=True))
-    for index, step in enumerate(graph.steps):
-        context = _build_context(program, index)
-        outputs = step.compute_fused([index], context, values) if step.compute_fused else {}
-        yield {name: graph.value_types[name].compute_digest(item) for name, item in outputs.items()}
-        values.update(outputs)
-        values = {name: values[name] for name in graph.get_live_names(index, len(step.operations))}
+def _hash_fused_step(
+    graph: Graph, context: OperationContext, values: Mapping[str, Value]
+) -> dict[str, Digest]:
+    compute_fused = graph.steps[0].compute_fused
+    outputs = compute_fused([0], context, values) if compute_fused else {}
+    return {name: graph.value_types[name].compute_digest(item) for name, item in outputs.items()}
 
 
 def _match_tiles(

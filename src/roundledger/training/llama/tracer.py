@@ -10,12 +10,10 @@ from roundledger.training.graph import Operation, OperationContext, Tiling
 from roundledger.training.llama.builder import (
     MAX_REGION_BYTES,
     STRIP_BYTES,
-    Call,
     Slab,
-    Symbol,
     build_matrix_type,
-    list_symbols,
 )
+from roundledger.training.llama.calls import Call, Symbol, list_symbols
 from roundledger.training.llama.head_tracer import HeadTracer
 from roundledger.training.llama.model import BFLOAT16, NORM_BLOCK_ROWS, AdamState, Quantized
 from roundledger.training.values import Region, Shape, Value, ValueType
