@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import re
 import signal
 import subprocess
 import time
@@ -95,6 +96,36 @@ def start_cluster(path):
         assert "error" not in report, report
         yield report
     assert (child.get_exit_status(), log_path.read_text()) == (0, "")
+
+
+@contextmanager
+def start_nodes(path):
+    """Run `roundledger up` on the run's own ports."""
+    with start_command(path / "up.log", "up", path, "--json") as child:
+        assert "error" not in (report := json.loads(child.stdout.readline())), report
+        yield
+
+
+@contextmanager
+def start_volunteer(path, name):
+    invite = run_command("invite", path, "--role", "host").stdout
+    arguments = "join", invite, "--state-directory", path.parent / name
+    with start_command(path.parent / f"{name}.log", *arguments) as child:
+        yield child
+
+
+def list_reader_options(path):
+    """Return the URL and the options with which `fetch` reaches the run."""
+    directory = RunDirectory(path)
+    key = directory.read_run().manifest.owner_key.hex()
+    return directory.read_urls().urls["replica-0"], "--owner-key", key
+
+
+def edit_run_file(directory, **values):
+    text = (directory / "run.toml").read_text()
+    for name, value in values.items():
+        text = re.sub(rf"^#?{name} =.*$", f"{name} = {value}", text, count=1, flags=re.MULTILINE)
+    (directory / "run.toml").write_text(text)
 
 
 def list_orders(path):

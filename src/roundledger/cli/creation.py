@@ -206,9 +206,12 @@ def _describe_schedule(manifest: Manifest) -> str:
 
 def report_run(owner: Owner, as_json: bool) -> None:
     from roundledger.ledger.audits.explanations import describe_assurance, describe_demand
+    from roundledger.storage.closing_files import PARENT_CLOSING_NAME
 
     manifest, urls = owner.run.manifest, owner.directory.read_urls().urls
     path = shlex.quote(str(owner.directory.path))
+    is_closed = (owner.directory.path / PARENT_CLOSING_NAME).exists()
+    is_unchecked = manifest.parent and not (manifest.parent_urls or is_closed)
     print_report(
         {
             "run_id": owner.run.run_id,
@@ -220,7 +223,7 @@ def report_run(owner: Owner, as_json: bool) -> None:
         f"  run id     {owner.run.run_id.hex()}",
         f"  owner key  {manifest.owner_key.hex()}",
         *(f"  {name:<13} {url}" for name, url in urls.items()),
-        *([_UNCHECKED_PARENT] if manifest.parent and not manifest.parent_urls else []),
+        *([_UNCHECKED_PARENT] if is_unchecked else []),
         *([_describe_schedule(manifest)] if manifest.parent else []),
         describe_assurance(manifest.policy.audit),
         describe_demand(manifest.policy),

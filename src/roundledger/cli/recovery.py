@@ -1,0 +1,150 @@
+"""`backup` and `restore`."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from roundledger.cli.creation import report_run
+from roundledger.cli.options import JsonOption, RunDirectoryArgument
+from roundledger.cli.orders import YesOption, confirm_action, print_notes, query_cluster
+from roundledger.cli.output import print_report
+
+if TYPE_CHECKING:
+    from roundledger.owner.recovery.history import RecoveredHistory
+    from roundledger.owner.recovery.sources import Source
+    from roundledger.owner.signing import Owner
+
+
+def back_up_run(
+    directory: RunDirectoryArgument,
+    output: Annotated[Path, typer.Argument(help="A new directory, or an earlier backup.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Copy the owner's files, the ledger, the dataset and the latest final checkpoint.
+
+    The run keeps training meanwhile. The backup holds the owner's key.
+    """
+    from roundledger.owner.recovery.backup import write_backup
+    from roundledger.owner.signing import Owner
+
+    owner = Owner(directory)
+    report = query_cluster(owner.directory, lambda session: write_backup(session, owner, output))
+    if report.optimizer_round != report.round_number:
+        print_notes(
+            f"Not saved: the optimizer state of round {report.round_number}, which the aggregators "
+            "no longer held. To save it, repeat the command while the run is paused."
+        )
+    print_report(
+        {"output": str(output), **vars(report)},
+        f"Backed up round {report.round_number} and {report.log_index} ledger entries to {output}.",
+        as_json=as_json,
+    )
+
+
+def restore_run(
+    directory: Annotated[Path, typer.Argument(help="A backup, or the lost run's directory.")],
+    successor_directory: Annotated[Path, typer.Argument(help="The directory of the new run.")],
+    source_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--from", help="A backup, export, checkpoint or certificate that may be newer."
+        ),
+    ] = None,
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="Give up the final rounds after this one.")
+    ] = None,
+    draft: Annotated[
+        bool, typer.Option("--draft", help="Only write the new run.toml, to edit it first.")
+    ] = False,
+    skip_archive: Annotated[
+        bool, typer.Option("--skip-archive", help="Go on without the run's archive.")
+    ] = False,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Close a run whose servers are lost, and create a successor from its newest checkpoint.
+
+    The successor has the same addresses, and running volunteers join it once its nodes are up.
+    """
+    from tempfile import TemporaryDirectory
+
+    from roundledger.owner.creation import format_run_file
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.recovery.history import recover_history
+    from roundledger.owner.recovery.restore import Restoration
+    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.signing import Owner
+    from roundledger.owner.successor_cluster import copy_archive_secrets
+    from roundledger.storage.closing_files import PARENT_CLOSING_NAME
+    from roundledger.storage.local_files import write_file
+    from roundledger.storage.settings_files import read_settings
+
+    owner, successor = Owner(directory), RunDirectory(successor_directory)
+    successor.check_unused()
+    successor.path.mkdir(parents=True, exist_ok=True)
+    # Not in the system's temporary directory, which may be too small for a checkpoint.
+    with TemporaryDirectory(prefix=".roundledger-sources-", dir=successor.path) as scratch_name:
+        sources = _open_sources(owner, source_paths or [], skip_archive, Path(scratch_name))
+        history = recover_history(owner.run, sources)
+        print_notes(*_describe_history(history))
+        restoration = Restoration(owner, sources, history, print_notes)
+        round_number = round_number or history.certificate.finalization.round_number
+        path = successor.run_file_path
+        is_drafted = path.exists()
+        settings = (
+            read_settings(path, RunSettings)
+            if is_drafted
+            else restoration.build_settings(round_number)
+        )
+        if draft:
+            if not is_drafted:
+                write_file(path, format_run_file(settings).encode())
+            message = f"Edit {path}, then repeat the command without --draft."
+            print_report({"run_file": str(path)}, message, as_json=as_json)
+            return
+        confirm_action(f"Close the run, and continue from round {round_number}", is_confirmed)
+        created = restoration.create_successor(successor.path, settings, round_number)
+    print_notes(
+        *copy_archive_secrets(owner.directory, successor, settings.nodes),
+        f"The lost run's closing statement is {successor.path / PARENT_CLOSING_NAME}.",
+    )
+    report_run(created, as_json)
+
+
+def _open_sources(
+    owner: Owner, paths: list[Path], skips_archive: bool, scratch_path: Path
+) -> list[Source]:
+    import asyncio
+
+    from roundledger.owner.recovery.archive_source import download_archive_source
+    from roundledger.owner.recovery.sources import download_node_source, open_source
+
+    directory = owner.directory
+    files = [open_source(path, owner.run) for path in (directory.path, *paths)]
+    nodes = asyncio.run(download_node_source(owner, scratch_path, print_notes))
+    archive = None if skips_archive else download_archive_source(directory, scratch_path)
+    return [*files, *filter(None, (nodes, archive))]
+
+
+def _describe_history(history: RecoveredHistory) -> list[str]:
+    state, finalization = history.state, history.certificate.finalization
+    lines = [
+        f"The newest certificate is that of round {finalization.round_number}, from "
+        f"{history.certificate_source_name}.",
+        f"The ledger is known up to entry {state.log_index}, from {history.ledger_source_name}. "
+        "Repeat any later order in the new run, and invite again whoever enrolled later.",
+    ]
+    if history.has_gap:
+        lines.append(
+            f"The entries up to at least {finalization.as_of.log_index} existed. An export would "
+            "have them."
+        )
+    if history.advisories or history.withdrawals:
+        lines.append(
+            f"The run has {len(history.advisories)} advisories and {len(history.withdrawals)} "
+            "withdrawals. The new run's checkpoints carry those of the round that it continues."
+        )
+    return lines

@@ -1,0 +1,1 @@
+"""Backs a run up, and continues it as a successor once its servers are lost."""

@@ -1,0 +1,71 @@
+"""The archive as a source of `restore`. It has the ledger, the certificates and the rounds."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.recovery.sources import Source, StoredCheckpoint, verify_own_certificate
+from roundledger.owner.settings import RunSettings
+from roundledger.protocol.certificates import Finalization
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import Run
+from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
+from roundledger.server.aggregator.store.s3_archive import S3Archive
+from roundledger.server.config import NodeDirectory
+from roundledger.storage.settings_files import read_settings
+from roundledger.training.aggregation import StripeState
+from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.export_ledger import SEGMENT_BYTES
+
+_NAME = "the archive"
+
+
+def download_archive_source(directory: RunDirectory, scratch_path: Path) -> Source | None:
+    """Return None if the run has no archive."""
+    if not (found := _find_archive(directory)):
+        return None
+    run, (settings, node) = directory.read_run(), found
+    ledger = ExportDirectory(scratch_path / "archive", run)
+    try:
+        archive = RecoveryArchive(S3Archive(settings, node.path), run)
+        certificates = asyncio.run(archive.list_certificates())
+        asyncio.run(_store_ledger(archive, ledger))
+        verified = [verify_own_certificate(item, run) for item in certificates]
+    except RoundledgerError as error:
+        raise ConfigurationError(
+            f"cannot read {_NAME}, which can have later rounds: {error}; try again, or pass "
+            "--skip-archive if it is lost"
+        ) from error
+    rebuild = partial(_rebuild_stripes, archive, run)
+    checkpoints = [StoredCheckpoint(_NAME, i, partial(rebuild, i.finalization)) for i in verified]
+    return Source(_NAME, checkpoints=checkpoints, ledger=ledger)
+
+
+def _find_archive(directory: RunDirectory) -> tuple[ArchiveSettings, NodeDirectory] | None:
+    """The nodes' own settings can be newer than run.toml, but may have moved to their servers."""
+    for node in map(NodeDirectory, sorted(directory.nodes_path.glob("aggregator-*"))):
+        if node.config_path.exists() and (found := node.read_config().settings.aggregator.archive):
+            return found, node
+    found = read_settings(directory.run_file_path, RunSettings).nodes.aggregator.archive
+    return (found, directory.get_node_directory("aggregator-0")) if found else None
+
+
+async def _store_ledger(archive: RecoveryArchive, directory: ExportDirectory) -> None:
+    first_index, entries, byte_count = 1, list[bytes](), 0
+    async for entry in archive.iterate_entries(first_index):
+        entries.append(entry)
+        if (byte_count := byte_count + (len(entry) or 1)) >= SEGMENT_BYTES:
+            directory.write_segment(first_index, entries)
+            first_index, entries, byte_count = first_index + len(entries), [], 0
+    if entries:
+        directory.write_segment(first_index, entries)
+
+
+def _rebuild_stripes(
+    archive: RecoveryArchive, run: Run, finalization: Finalization
+) -> Sequence[StripeState]:
+    indexes = range(run.manifest.recipe.stripe_count)
+    return [asyncio.run(archive.rebuild_stripe(finalization, index)) for index in indexes]

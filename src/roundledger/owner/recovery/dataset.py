@@ -1,0 +1,112 @@
+"""A restored run keeps the lost run's dataset, with zeros in the chunks that were excluded."""
+
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from roundledger.ledger.state import LedgerState
+from roundledger.owner.excluded_documents import iterate_document_fingerprints, read_signed_ranges
+from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
+from roundledger.owner.recovery.sources import Source
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    list_range_indexes,
+    merge_exclusions,
+    merge_ranges,
+)
+from roundledger.storage.dataset_shards import write_shards
+from roundledger.training.dataset import Dataset, PartialDataset, WholeDataset, count_chunks
+
+
+@dataclass(frozen=True)
+class RecoveredDataset:
+    spec: DatasetSpec
+    # Empty if the dataset has shards.
+    text: bytes
+    excluded_ranges: tuple[ChunkRange, ...]
+    # Of the data that the run or an ancestor has excluded.
+    fingerprints: Sequence[Fingerprint]
+
+
+def recover_dataset(
+    state: LedgerState, sources: Sequence[Source], shards_path: Path
+) -> RecoveredDataset:
+    """Shards are written to `shards_path`. Each chunk comes from any source that has it intact."""
+    recipe, copies = state.manifest.recipe, list(_open_copies(sources))
+    owner_paths = [source.owner_path for source in sources if source.owner_path]
+    named_ranges = (
+        *merge_exclusions(state.exclusions),
+        *(item for path in owner_paths for item in read_signed_ranges(path)),
+        *(item for copy in copies for item in copy.removed.ranges),
+    )
+    # No ledger has accepted an exclusion of the model's files.
+    spec = recipe.dataset
+    limit = min([count_chunks(spec), *(item.offset // spec.chunk_bytes for item in recipe.files)])
+    ranges = merge_ranges(
+        ChunkRange(i.start, min(i.stop, limit)) for i in named_ranges if i.start < limit
+    )
+    parts = _iterate_parts(recipe, copies, set(list_range_indexes(ranges)))
+    if recipe.shards:
+        shutil.rmtree(shards_path, ignore_errors=True)
+        text, spec = b"", write_shards(shards_path, parts, recipe.shards)
+    else:
+        text = b"".join(parts)
+        spec = WholeDataset(text, recipe.dataset.chunk_bytes).spec
+    fingerprints = _collect_fingerprints(recipe, copies, ranges, owner_paths)
+    return RecoveredDataset(spec, text, ranges, fingerprints)
+
+
+def _open_copies(sources: Sequence[Source]) -> Iterator[Dataset]:
+    """A text is verified as a whole, and held in memory, so the first intact one suffices."""
+    removed_ranges: set[tuple[ChunkRange, ...]] = set()
+    for stored in (item for source in sources for item in source.datasets):
+        with suppress(ConfigurationError, VerificationError):
+            ranges = stored.read_removed().ranges
+            if stored.recipe.shards or ranges not in removed_ranges:
+                yield stored.open_dataset()
+                removed_ranges.add(ranges)
+
+
+def _iterate_parts(
+    recipe: Recipe, copies: Sequence[Dataset], excluded_indexes: set[int]
+) -> Iterator[bytes]:
+    spec = recipe.dataset
+    for index in range(count_chunks(spec)):
+        byte_range = range(spec.byte_count)[index * spec.chunk_bytes :][: spec.chunk_bytes]
+        yield (
+            bytes(len(byte_range)) if index in excluded_indexes else _read_range(copies, byte_range)
+        )
+
+
+def _read_range(copies: Sequence[Dataset], byte_range: range) -> bytes:
+    for copy in copies:
+        with suppress(VerificationError):
+            return copy.read_range(byte_range)
+    raise ConfigurationError(
+        f"no source has the dataset intact at byte {byte_range.start:,}; pass a backup, an export "
+        "or the run directory with --from"
+    )
+
+
+def _collect_fingerprints(
+    recipe: Recipe,
+    copies: Sequence[Dataset],
+    ranges: tuple[ChunkRange, ...],
+    owner_paths: Sequence[Path],
+) -> list[Fingerprint]:
+    chunks, indexes = PartialDataset(recipe.dataset), list_range_indexes(ranges)
+    for copy in copies:
+        for index in indexes:
+            with suppress(VerificationError):
+                chunks.add_chunk(copy.get_chunk(index))
+    fingerprints = build_fingerprints(chunks, list(filter(chunks.has_chunk, indexes)))
+    for path in owner_paths:
+        fingerprints += (
+            *read_fingerprints(path),
+            *iterate_document_fingerprints(path, ranges, chunks),
+        )
+    return list(dict.fromkeys(fingerprints))

@@ -1,0 +1,170 @@
+"""Continues a lost run as a successor. See journal/restore-as-successor.md.
+
+Every signature names its run's id, so the successor accepts no order, header or beacon value of the
+lost history, and cannot certify a second checkpoint for one of its rounds.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from dataclasses import replace as replace_fields
+from functools import partial
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from msgspec.structs import replace
+
+from roundledger.ledger.related_runs.verdicts import list_verdicts
+from roundledger.owner.creation import format_run_file
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.excluded_documents import list_unconfirmed_records
+from roundledger.owner.fingerprints import save_fingerprints
+from roundledger.owner.handover import PORT_OFFSET, build_successor_settings
+from roundledger.owner.inheritance import InheritedParticipant, select_participants
+from roundledger.owner.parent import ParentRun
+from roundledger.owner.recovery.dataset import RecoveredDataset, recover_dataset
+from roundledger.owner.recovery.history import RecoveredHistory
+from roundledger.owner.recovery.sources import Source
+from roundledger.owner.recovery.start import load_start
+from roundledger.owner.settings import RunSettings
+from roundledger.owner.signing import Owner
+from roundledger.owner.successor_cluster import apply_deployment
+from roundledger.owner.successor_draft import apply_signed_terms
+from roundledger.owner.takedowns import build_exclusion
+from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Action, Pause
+from roundledger.protocol.recipe import RecipeV2
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import Signed
+from roundledger.protocol.takedowns import merge_exclusions
+from roundledger.server.replica.state.summaries import summarize_participant
+from roundledger.storage.closing_files import CLOSING_NAME, PARENT_CLOSING_NAME, write_closing_file
+from roundledger.storage.disk import lock_directory
+from roundledger.storage.local_files import write_file
+from roundledger.training.registry import find_program_class
+
+
+@dataclass(frozen=True)
+class Restoration:
+    """Creates the successor of `owner`'s run from what `sources` know of it."""
+
+    owner: Owner
+    sources: Sequence[Source]
+    history: RecoveredHistory
+    report_note: Callable[[str], None] = lambda note: None
+
+    def build_settings(self, round_number: int) -> RunSettings:
+        """Return the lost run's terms, on its own machines and ports, after `round_number`."""
+        state, directory = self.history.state, self.owner.directory
+        settings = apply_signed_terms(
+            build_successor_settings(self.owner), state.manifest, state.orders
+        )
+        settings = apply_deployment(settings, directory, [i.body.action for i in state.orders])
+        first_port = settings.cluster.first_port - PORT_OFFSET
+        with suppress(ConfigurationError):  # The nodes may have moved to other ports.
+            config = directory.get_node_directory(NodeRole.REPLICA.format_name(0)).read_config()
+            first_port = urlsplit(f"//{config.addresses.listen}").port or first_port
+        last_round = state.manifest.policy.last_round
+        return replace(
+            settings,
+            cluster=replace(settings.cluster, first_port=first_port),
+            rounds=replace(
+                settings.rounds, last_round=last_round and max(1, last_round - round_number)
+            ),
+        )
+
+    def create_successor(self, path: Path, settings: RunSettings, round_number: int) -> Owner:
+        """Create the run in `path`, and write the lost run's closing statement there."""
+        state, shards_path = self.history.state, get_staged_shards_path(path)
+        checkpoints = [item for source in self.sources for item in source.checkpoints]
+        start = load_start(checkpoints, round_number, state.manifest, self.report_note)
+        settings.check_schedule(start.step_count)
+        with lock_directory(shards_path.with_suffix(".lock")):
+            RunDirectory(path).check_unused()
+            dataset = recover_dataset(state, self.sources, shards_path)
+            recipe = self._build_recipe(settings, dataset)
+            parent = replace_fields(
+                start,
+                participants=self._list_participants(),
+                actions=self._list_actions(recipe, dataset),
+            )
+            unsigned = UnsignedRun(settings, recipe, self.owner, state.manifest.extensions)
+            if not (run_file_path := RunDirectory(path).run_file_path).exists():
+                write_file(run_file_path, format_run_file(settings).encode())
+            get_stripe = partial(parent.build_stripe, recipe)
+            with unsigned.create_directory(path, get_stripe, dataset.text, parent) as (staged, run):
+                save_fingerprints(staged.owner_path, dataset.fingerprints)
+                closing = self._sign_closing(staged, run)
+                for holder_path in (path, *staged.nodes_path.glob("replica-*")):
+                    write_closing_file(holder_path / PARENT_CLOSING_NAME, closing)
+        with suppress(RoundledgerError, OSError):  # A backup may be read-only.
+            write_closing_file(self.owner.directory.path / CLOSING_NAME, closing)
+        return Owner(path)
+
+    def _build_recipe(self, settings: RunSettings, dataset: RecoveredDataset) -> RecipeV2:
+        parent, training = ParentRun(self.history.state.manifest), settings.training
+        old, known = parent.recipe, find_program_class(parent.recipe.program.name).SETTINGS
+        derived = {
+            name: item for name, item in old.program.settings.items() if known[name].is_derived
+        }
+        training = replace(training, program_settings=training.program_settings | derived)
+        recipe = training.build_recipe(dataset.spec)
+        recipe = replace(recipe, files=old.files, base_model=old.base_model)
+        if old.shards:
+            url = settings.model.dataset_url if settings.model else None
+            recipe = replace(recipe, shards=replace(old.shards, url=url))
+        if recipe.dataset != old.dataset and parent.shares_mirror(recipe):
+            raise ConfigurationError(
+                "excluded chunks are erased from the new run's shards, so it cannot use the old "
+                "mirror; change or delete model.dataset_url in the new run.toml"
+            )
+        parent.check_shapes(recipe)
+        parent.check_seed(recipe)
+        return recipe
+
+    def _list_participants(self) -> list[InheritedParticipant]:
+        history, state = self.history, self.history.state
+        enrolled = (
+            (history.enrollments[item.enroll_index], summarize_participant(state, index))
+            for index, item in state.participants.items()
+        )
+        # An advisory that the surviving ledger lacks proves a conviction that it lacks too.
+        convicted_indexes = {
+            item.executor_index for item in history.advisories if item not in state.advisories
+        }
+        participants = select_participants(self.owner, enrolled, state.orders)
+        return [i for i in participants if i.invite.participant_index not in convicted_indexes]
+
+    def _list_actions(self, recipe: RecipeV2, dataset: RecoveredDataset) -> list[Action]:
+        state, actions = self.history.state, list[Action]()
+        if ranges := dataset.excluded_ranges:
+            actions.append(build_exclusion(recipe, ranges))
+            chunk_count = sum(item.stop - item.start for item in ranges)
+            self.report_note(f"{chunk_count} chunks stay excluded, and the new dataset lacks them.")
+        for path in list_unconfirmed_records(
+            self.owner.directory.owner_path, merge_exclusions(state.exclusions)
+        ):
+            self.report_note(f"That includes the data of {path}, which no ledger lists.")
+        final_round = self.history.certificate.finalization.round_number
+        if state.is_paused or state.is_ending or final_round == state.last_round:
+            actions.append(Pause())
+            self.report_note("The lost run was paused or had ended, so the new one starts paused.")
+        return actions
+
+    def _sign_closing(self, staged: RunDirectory, successor: Run) -> Signed[ClosingStatement]:
+        history, urls = self.history, staged.read_urls().urls
+        statement = ClosingStatement(
+            advisories=tuple(history.advisories),
+            certificate=history.certificate.certificate,
+            convictions=tuple(history.state.convictions.values()),
+            fully_verified_round=history.fully_verified_round,
+            reason=ClosingReason.RESTORED,
+            successor_run_id=successor.run_id,
+            successor_urls=tuple(map(urls.__getitem__, NodeRole.REPLICA.select_names(urls))),
+            verdicts=list_verdicts(history.state),
+            withdrawals=tuple(history.withdrawals),
+        )
+        return self.owner.key.sign(self.owner.run.run_id, statement)

@@ -1,0 +1,61 @@
+"""`retire` signs the statement that stands in for a finished run's servers."""
+
+from contextlib import ExitStack
+
+from roundledger.owner.signing import Owner
+from roundledger.protocol.closing import ClosingReason, verify_closing
+from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file
+from tests.support.commands import (
+    create_small_run,
+    edit_run_file,
+    list_reader_options,
+    run_failing,
+    run_json,
+    start_cluster,
+    start_nodes,
+    start_volunteer,
+    wait_for_status,
+)
+from tests.support.ports import find_free_ports
+
+
+def test_only_an_ended_run_is_retired_and_its_verdicts_are_then_fixed(tmp_path):
+    run = create_small_run(path := tmp_path / "run", replica_count=1).run
+    with start_cluster(path), start_volunteer(path, "host"):
+        wait_for_status(path, lambda status: status["final_round"] >= 2)
+        assert "roundledger end" in run_failing("retire", path)
+        run_json("withdraw", path, 1, "--reason", "bad rate")
+        run_json("end", path)
+        report = run_json("retire", path)
+        assert report == run_json("retire", path)
+        assert report["final_round"] == run_json("status", path)["final_round"]
+        assert "retired" in run_failing("withdraw", path, 2, "--reason", "too late")
+    closing = read_closing_file(path / CLOSING_NAME)
+    verify_closing(closing, run.run_id, run.manifest.owner_key)
+    statement = closing.body
+    assert statement.reason is ClosingReason.RETIRED
+    assert statement.fully_verified_round == statement.final_round == report["final_round"]
+    assert [item.reason for item in statement.withdrawals] == ["bad rate"]
+
+
+def test_successor_needs_no_servers_of_a_retired_parent(tmp_path):
+    old, new = tmp_path / "old", tmp_path / "new"
+    create_small_run(old, replica_count=1)
+    text_path = tmp_path / "text"
+    text_path.write_bytes(
+        Owner(old).directory.get_node_directory("aggregator-0").dataset_path.read_bytes()
+    )
+    with ExitStack() as successor:
+        with start_cluster(old):
+            with start_volunteer(old, "host"):
+                wait_for_status(old, lambda status: status["final_round"])
+                run_json("hand-over", old, new, "--draft")
+                edit_run_file(new, first_port=find_free_ports(), text_file=f'"{text_path}"')
+                run_id = run_json("hand-over", old, new)["run_id"]
+            successor.enter_context(start_nodes(new))
+            assert run_json("retire", old)["successor_run_id"] == run_id
+        with start_volunteer(new, "next-host"):
+            wait_for_status(new, lambda status: status["final_round"])
+            options = "--fully-verified", "--output", tmp_path / "checkpoint"
+            run_json("fetch", *list_reader_options(new), *options)
+            run_json("hand-over", new, tmp_path / "third")
