@@ -16,6 +16,20 @@ def test_secret_is_private_and_is_refused_otherwise(tmp_path):
         read_file(tmp_path / "secret", 100, is_secret=True)
 
 
+def test_secret_may_have_the_group_of_a_kubernetes_volume(tmp_path, monkeypatch):
+    (path := tmp_path / "secret").write_bytes(b"a")
+    path.chmod(0o660)
+    assert read_file(path, 100, is_secret=True) == b"a"
+    path.chmod(0o664)
+    with pytest.raises(ConfigurationError, match="mode 0664"):
+        read_file(path, 100, is_secret=True)
+    path.chmod(0o660)
+    monkeypatch.setattr(os, "getegid", lambda: path.stat().st_gid + 1)
+    monkeypatch.setattr(os, "getgroups", list)
+    with pytest.raises(ConfigurationError, match="mode 0660"):
+        read_file(path, 100, is_secret=True)
+
+
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [

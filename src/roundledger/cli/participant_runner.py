@@ -31,7 +31,6 @@ from roundledger.client.state_directory import (
     list_invitations,
 )
 from roundledger.client.succession import SuccessorReplacedError, follow_successor
-from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
@@ -60,7 +59,7 @@ def build_limits(
         cpu_cores=cpu_cores,
         upload_bytes_per_second=upload_mbit and upload_mbit * _BYTES_PER_MEGABIT,
         download_bytes_per_second=download_mbit and download_mbit * _BYTES_PER_MEGABIT,
-        cache_bytes=cache_mib * MEBIBYTE if cache_mib else DEFAULT_CACHE_BYTES,
+        cache_bytes=cache_mib and cache_mib * MEBIBYTE,
     )
 
 

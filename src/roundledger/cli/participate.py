@@ -28,7 +28,8 @@ CpuCores = Annotated[
 UploadLimit = Annotated[float | None, typer.Option(min=0.001, help="Upload limit in Mbit/s.")]
 DownloadLimit = Annotated[float | None, typer.Option(min=0.001, help="Download limit in Mbit/s.")]
 CacheLimit = Annotated[
-    int | None, typer.Option(min=1, help="Memory for versions of the weights. Default: 1024 MiB.")
+    int | None,
+    typer.Option(min=1, help="Memory for versions of the weights. Default: up to 1024."),
 ]
 Device = Annotated[
     str, typer.Option(help="Where to compute: cpu, cuda, cuda:1, or auto for the best present.")

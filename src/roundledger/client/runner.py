@@ -1,12 +1,17 @@
 """The interface through which a participant obtains the results that it signs."""
 
-from dataclasses import dataclass
+import math
+from collections.abc import Callable
+from functools import partial
+from threading import Semaphore
 from typing import Protocol
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
+from roundledger.client.memory_budget import MemoryBudget
+from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.training.dataset import Dataset
-from roundledger.training.execution import Execution, iterate_contribution
+from roundledger.training.execution import Computation, Execution, Progress, iterate_contribution
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
 
@@ -26,10 +31,51 @@ class SlotRunner(Protocol):
         """Return the program whose trace the participant presents in a dispute about `header`."""
 
 
-@dataclass(frozen=True)
+class _RestartableExecution:
+    """It starts again if it is displaced while no permit for a suspended execution is free."""
+
+    def __init__(self, start: Callable[[], Computation[Execution]], permits: Semaphore) -> None:
+        self._start = start
+        self._permits = permits
+        self._has_permit = False
+        self._computation: Computation[Execution] | None = None
+        self._release_device: Callable[[], None] | None = None
+        self._completed_share = 0.0
+
+    def run_steps(self) -> Computation[Execution]:
+        while True:
+            if self._computation is None:
+                self._computation, self._completed_share = self._start(), 0
+            try:
+                share, self._release_device = next(self._computation)
+            except StopIteration as stop:
+                result: Execution = stop.value
+                return result
+            self._completed_share += share
+            try:
+                yield Progress(share, self._suspend_execution)
+            finally:
+                if self._has_permit:
+                    self._has_permit = False
+                    self._permits.release()
+
+    def _suspend_execution(self) -> None:
+        self._has_permit = self._has_permit or self._permits.acquire(blocking=False)
+        # After the last step, only the encoded update is left.
+        if self._release_device and (self._has_permit or math.isclose(self._completed_share, 1)):
+            self._release_device()
+        else:
+            self._computation = self._release_device = None
+
+
 class ProgramRunner:
-    program: Program
-    engine: ComputeEngine
+    def __init__(
+        self, program: Program, engine: ComputeEngine, budget: MemoryBudget | None = None
+    ) -> None:
+        self.program = program
+        self.engine = engine
+        self._budget = budget or MemoryBudget()
+        self._suspension_permits = Semaphore(self._budget.suspended_count)
 
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
         return await self._execute_job(ComputeJob(Purpose.SLOT, slot), weights, dataset)
@@ -40,8 +86,11 @@ class ProgramRunner:
         return await self._execute_job(ComputeJob(Purpose.AUDIT, header.slot), weights, dataset)
 
     def get_dispute_program(self, header: Header) -> Program:
+        if not self._budget.allows_disputes:
+            raise WithdrawalError("its trace does not fit this machine's memory")
         return self.program
 
     async def _execute_job(self, job: ComputeJob, weights: Weights, dataset: Dataset) -> Execution:
-        computation = iterate_contribution(self.program, job.slot, weights, dataset)
+        start = partial(iterate_contribution, self.program, job.slot, weights, dataset)
+        computation = _RestartableExecution(start, self._suspension_permits).run_steps()
         return await self.engine.run_computation(job, computation)

@@ -25,6 +25,7 @@ from roundledger.client.hash_seeds import (
 )
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.key_generations import synchronize_generations
+from roundledger.client.memory_budget import MemoryBudget, plan_memory
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.reinstallation import restart_when_restored, verify_restart
@@ -46,11 +47,11 @@ from roundledger.client.succession import (
     fetch_handover,
     follow_successor,
 )
-from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
+from roundledger.client.weights_cache import WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import limit_loaded_thread_pools
+from roundledger.network.runtime import count_usable_cores, limit_loaded_thread_pools
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
@@ -78,7 +79,8 @@ class ResourceLimits:
     upload_bytes_per_second: float | None = None
     download_bytes_per_second: float | None = None
     # The memory for versions of the weights. One version is always kept.
-    cache_bytes: int = DEFAULT_CACHE_BYTES
+    # None: 1 GiB, or less if the machine or its container has little memory.
+    cache_bytes: int | None = None
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -87,7 +89,7 @@ class ResourceLimits:
 
     @property
     def thread_count(self) -> int:
-        return math.ceil(self.cpu_cores)
+        return min(math.ceil(self.cpu_cores), count_usable_cores())
 
 
 class _Location(NamedTuple):
@@ -152,7 +154,7 @@ async def join_run(
                 )
             try:
                 async with verify_restart(on_event) as changed_names:
-                    resources = await _prepare_resources(run, node_urls, limits, device)
+                    resources, budget = await _prepare_resources(run, node_urls, limits, device)
                     guard = await asyncio.to_thread(
                         create_release_guard, program_name, changed_names
                     )
@@ -172,9 +174,8 @@ async def join_run(
             if error := signing_history.read_error:
                 on_event(RequestFailed(f"{error}; it will be replaced"))
         invite_key = SigningKey(invitation.invite_key_seed)
-        engine = ComputeEngine(
-            limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
-        )
+        thread_count = min(limits.thread_count, budget.execution_count)
+        engine = ComputeEngine(thread_count, duty_cycle=min(1, limits.cpu_cores / thread_count))
         if guard:
             engine.verify_environment = guard.verify_never_changed
         transport = HttpTransport(
@@ -220,7 +221,7 @@ async def join_run(
                 settings or ParticipantSettings(),
                 transport=transport,
                 engine=engine,
-                runner=ProgramRunner(resources.program, engine),
+                runner=ProgramRunner(resources.program, engine, budget),
                 random=Random(),
                 on_event=handle_event,
                 signing_history=signing_history,
@@ -284,18 +285,20 @@ async def _follow_handover(
 
 async def _prepare_resources(
     run: Run, node_urls: dict[str, str], limits: ResourceLimits, device: str
-) -> RunResources:
+) -> tuple[RunResources, MemoryBudget]:
     recipe = run.manifest.recipe
     try:
         import_release(recipe.program.name)
         load_program(recipe)
     except ConfigurationError as error:
         raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error
-    resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
-    await asyncio.to_thread(
-        verify_installed_program, resources.program, run.manifest.program_digest
-    )
-    return resources
+    program = load_program(recipe, device)
+    budget = await asyncio.to_thread(plan_memory, program, limits.thread_count, limits.cache_bytes)
+    cache = WeightsCache(recipe, budget.cache_bytes)
+    resources = RunResources(run, node_urls, cache, program.device)
+    digests = run.manifest.program_digest, run.manifest.extensions.self_test_digests
+    await asyncio.to_thread(verify_installed_program, resources.program, *digests)
+    return resources, budget
 
 
 async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool) -> None:

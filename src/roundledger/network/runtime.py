@@ -3,6 +3,7 @@
 import atexit
 import ctypes
 import gc
+import math
 import os
 import platform
 import sys
@@ -53,25 +54,30 @@ def limit_malloc_arenas() -> None:
 
 
 def count_usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    """Return the cores that the process may run on, or its cgroup's lower quota, rounded up."""
+    counts = [len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1]
+    quotas = _read_cgroup_values(["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"])
+    return min(counts + [math.ceil(quota / period) for quota, period in quotas if quota > 0])
 
 
 def read_memory_limit_bytes() -> int:
     """Return the physical memory, or the lower limit of a container or a systemd unit."""
-    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min([physical_bytes, *_iterate_cgroup_memory_limits()])
+    import psutil
+
+    limits = _read_cgroup_values(["memory.max"], ["memory.limit_in_bytes"])
+    return min([psutil.virtual_memory().total, *(values[0] for values in limits)])
 
 
-def _iterate_cgroup_memory_limits() -> Iterator[int]:
-    """Yield the limits of this process's cgroup and of its ancestors, in either cgroup version."""
+def _read_cgroup_values(v2_names: list[str], v1_names: list[str]) -> Iterator[list[int]]:
+    """Yield the numbers in some files of this process's cgroup, and of each of its ancestors."""
     for line in CGROUP_LIST_PATH.read_text().splitlines() if CGROUP_LIST_PATH.exists() else ():
         _, controller, name = line.split(":", 2)
-        file_name = "memory.limit_in_bytes" if controller else "memory.max"
-        cgroup = Path(name.lstrip("/"))
+        cgroup, file_names = Path(name.lstrip("/")), v1_names if controller else v2_names
         for directory in (cgroup, *cgroup.parents):
+            paths = (CGROUP_MOUNT_PATH / controller / directory / item for item in file_names)
             # A container sees only a subtree, and an unlimited cgroup has the value "max".
             with suppress(OSError, ValueError):
-                yield int((CGROUP_MOUNT_PATH / controller / directory / file_name).read_text())
+                yield [int(word) for path in paths for word in path.read_text().split()]
 
 
 def raise_file_limit() -> int:

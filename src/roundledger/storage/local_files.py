@@ -16,9 +16,18 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.system_calls import sync_file
 
 FORMAT_VERSION = 1
+# The root of an ext4 volume has this directory, which only root can read.
+RECOVERY_DIRECTORY_NAME = "lost+found"
 MAX_RECORD_FILE_BYTES = 16 * 1024 * 1024
 
 T = TypeVar("T")
+
+
+def _is_private(status: os.stat_result) -> bool:
+    """At each mount, Kubernetes gives the owner's permissions to a group of the process."""
+    user_bits, group_bits = status.st_mode >> 6 & 0o7, status.st_mode >> 3 & 0o7
+    is_volume = group_bits == user_bits and status.st_gid in (os.getegid(), *os.getgroups())
+    return not status.st_mode & 0o007 and (not group_bits or is_volume)
 
 
 def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
@@ -27,7 +36,7 @@ def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
         with path.open("rb") as file:
             status = os.fstat(file.fileno())
             # Windows has access lists instead, and reports every file as mode 0666.
-            if is_secret and os.name == "posix" and status.st_mode & 0o077:
+            if is_secret and os.name == "posix" and not _is_private(status):
                 raise ConfigurationError(
                     f"{path} holds a secret but has mode {status.st_mode & 0o777:04o}; "
                     "run chmod 600 on it"
@@ -67,6 +76,11 @@ def delete_temporary_files(path: Path) -> None:
             temporary_path.unlink()
     except OSError as error:
         raise ConfigurationError(f"cannot delete {error.filename}: {error.strerror}") from error
+
+
+def list_visible_paths(directory: Path) -> list[Path]:
+    """Return the entries that are neither hidden nor the file system's own."""
+    return [path for path in directory.glob("[!.]*") if path.name != RECOVERY_DIRECTORY_NAME]
 
 
 def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:

@@ -2,11 +2,12 @@
 
 import copy
 import math
+import sys
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import Any, ClassVar, Self
+from typing import Any, ClassVar, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -55,6 +56,21 @@ class Setting:
     is_optional: bool = False
 
 
+class MemoryNeeds(NamedTuple):
+    """The main memory of one computation, besides its base weights."""
+
+    execution_bytes: int = 0
+    # What an execution keeps while another has the device.
+    suspended_bytes: int = 0
+    dispute_bytes: int = 0
+    # How many executions the device's own memory holds.
+    max_execution_count: int = sys.maxsize
+
+
+def format_gib(byte_count: int) -> str:
+    return f"{byte_count / 2**30:.2f} GiB"
+
+
 class Program(ABC):
     """A model and its local training steps, as a function of the recipe and the slot only.
 
@@ -98,6 +114,13 @@ class Program(ABC):
         if name not in ("auto", "cpu"):
             raise ConfigurationError(f'device={name!r} is not supported: this program needs "cpu"')
         return "cpu"
+
+    def fit_memory(self, host_bytes: int) -> MemoryNeeds:
+        """Return the needs on `device`, or raise `ConfigurationError` if its own memory is short.
+
+        It may change `device` to a variant that needs less, or that stays within `host_bytes`.
+        """
+        return MemoryNeeds()
 
     def run_self_test(self) -> None:  # noqa: B027
         """Raise `VerificationError` unless `device` computes exactly at this run's shapes."""

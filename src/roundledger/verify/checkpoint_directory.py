@@ -6,7 +6,12 @@ from pathlib import Path
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import Recipe
-from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
+from roundledger.storage.local_files import (
+    MAX_RECORD_FILE_BYTES,
+    list_visible_paths,
+    read_file,
+    write_file,
+)
 from roundledger.storage.staging import stage_files
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
 from roundledger.verify.checkpoint_source import CheckpointSource, write_source
@@ -52,7 +57,7 @@ def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
     """Raise if a file says something else than `loaded`, or is not one that `fetch` writes."""
     # Frameworks also load adapters, other weights, tokens, chat templates and code that they find.
     names = list_file_names(loaded.run.manifest.recipe)
-    if other_paths := [path for path in directory.glob("[!.]*") if path.name not in names]:
+    if other_paths := [path for path in list_visible_paths(directory) if path.name not in names]:
         raise VerificationError(
             f"the run did not certify {min(other_paths)}, and a framework may load it with the "
             f"model; move it away, or verify {WEIGHTS_NAME} alone"

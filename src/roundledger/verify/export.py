@@ -28,7 +28,7 @@ from roundledger.protocol.replies import NotFoundError, Position, UnavailableErr
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.disk import lock_directory
-from roundledger.storage.local_files import replace_file, write_file
+from roundledger.storage.local_files import list_visible_paths, replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
@@ -197,7 +197,7 @@ def _check_directory(root: Path, run: Run) -> None:
         if (held_run := open_export(root, owner_key=None).run) != run:
             raise ConfigurationError(f"{root} holds an export of run {held_run.run_id.hex()}")
     elif (
-        not all(map(Path.is_symlink, root.glob("[!.]*")))
+        not all(map(Path.is_symlink, list_visible_paths(root)))
         or (root / STAGING_NAME).exists()
         or any(root.glob(f"{UPDATES_NAME}/[0-9]*"))
     ):

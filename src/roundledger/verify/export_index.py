@@ -8,7 +8,11 @@ from pathlib import Path
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Record
-from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.local_files import (
+    RECOVERY_DIRECTORY_NAME,
+    read_record_file,
+    write_record_file,
+)
 from roundledger.verify.export_directory import UPDATES_NAME, ExportDirectory
 from roundledger.verify.reporting import require_regular_file
 from roundledger.verify.snapshots import Snapshot
@@ -33,6 +37,8 @@ def iterate_files(directory: Path | str, is_root: bool = True) -> Iterator[os.Di
     with os.scandir(directory) as entries:
         ordered = sorted(entries, key=attrgetter("name"))
     for entry in ordered:
+        if entry.name == RECOVERY_DIRECTORY_NAME:
+            continue
         if entry.is_dir(follow_symlinks=is_root and entry.name == UPDATES_NAME):
             yield from iterate_files(entry.path, is_root=False)
         else:

@@ -13,6 +13,7 @@ from rich.filesize import decimal as format_bytes
 from roundledger.owner.models.compression import get_format_suffix
 from roundledger.owner.models.documents import RECORD_SUFFIXES, read_documents, report_read_errors
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.storage.local_files import RECOVERY_DIRECTORY_NAME
 
 MAX_LISTED_ROWS = 40
 # What dataset repositories and file managers keep beside the data.
@@ -21,7 +22,7 @@ _METADATA_NAME = re.compile(
     r"|(config|dataset_infos?|dataset_dict)\.json|desktop\.ini|thumbs\.db",
     re.IGNORECASE,
 )
-_SKIPPED_DIRECTORY_NAMES = frozenset({"lost+found", "__MACOSX"})
+_SKIPPED_DIRECTORY_NAMES = frozenset({RECOVERY_DIRECTORY_NAME, "__MACOSX"})
 # As text, each would be one document with its delimiters and its other columns.
 _TABLE_SUFFIXES = (".csv", ".tsv")
 

@@ -12,6 +12,7 @@ from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.training.device_test import compute_test_digests, has_same_device_test
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.memory import estimate_step_bytes
+from roundledger.training.program import format_gib
 from roundledger.training.registry import load_program
 
 
@@ -26,8 +27,8 @@ class SignedTest:
         needed_bytes = step_bytes + WEIGHT_BYTES * recipe.parameter_count
         if not self._inherited_digests and needed_bytes > (limit := read_memory_limit_bytes()):
             raise ConfigurationError(
-                f"the self-test's digests need {needed_bytes / 2**30:.1f} GiB of memory, and this "
-                f"machine has {limit / 2**30:.1f}. Use a larger one, or set sign_self_test = false "
+                f"the self-test's digests need {format_gib(needed_bytes)} of memory, and this "
+                f"machine has {format_gib(limit)}. Use a larger one, or set sign_self_test = false "
                 "in [model]; every GPU host then needs that memory, and the time, at each start"
             )
 

@@ -17,6 +17,7 @@ from roundledger.training.llama.builder import build_matrix_type, require_module
 from roundledger.training.llama.calls import Symbol
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
+from roundledger.training.llama.memory import estimate_needs
 from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
 from roundledger.training.llama.tracer import Tracer
 from roundledger.training.llama.windows import (
@@ -25,7 +26,7 @@ from roundledger.training.llama.windows import (
     select_windows,
 )
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
-from roundledger.training.program import Program, Setting, Settings
+from roundledger.training.program import MemoryNeeds, Program, Setting, Settings
 from roundledger.training.values import ResidentValue, Shape, Value, ValueType
 from roundledger.training.weights import Weights
 
@@ -69,6 +70,12 @@ class LlamaProgram(Program):
         from roundledger.training.llama.runtime import load_backend
 
         return str(load_backend(name).device)
+
+    def fit_memory(self, host_bytes: int) -> MemoryNeeds:
+        require_modules("torch")
+        from roundledger.training.llama.runtime import read_free_bytes
+
+        return estimate_needs(self.dimensions, read_free_bytes(self.device))
 
     def run_self_test(self) -> None:
         require_modules("torch")

@@ -57,6 +57,13 @@ def load_backend(device: str) -> Backend:
     return SimpleNamespace(**{**reference.FUNCTIONS, **functions})
 
 
+def read_free_bytes(device: str) -> int | None:
+    """Return the memory of a GPU that this process can use, or None for the CPU."""
+    if (name := load_backend(device).device) == "cpu":
+        return None
+    return int(torch.cuda.mem_get_info(name)[0] + torch.cuda.memory_reserved(name))
+
+
 def convert_to_tensor(value: Value) -> Tensor:
     """Share the memory of `value`. PyTorch has no read-only tensors, so callers must not write."""
     tensor = torch.from_dlpack(np.require(value, requirements=["C", "A"]))

@@ -1,0 +1,55 @@
+"""Divides a volunteer's memory among the weights, executions and the cache."""
+
+import sys
+from typing import NamedTuple
+
+from roundledger.network.runtime import read_memory_limit_bytes
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.recipe import WEIGHT_BYTES
+from roundledger.training.program import Program, format_gib
+
+# The interpreter, the compiled kernels and the transfers in progress.
+PROCESS_BYTES = 192 * 1024**2
+# An audit holds an earlier round's weights while the next ones are derived.
+MIN_VERSION_COUNT = 2
+MAX_DEFAULT_CACHE_BYTES = 1024**3
+# The default cache takes at most this part of the spare memory, which the allocator also needs.
+CACHE_DIVISOR = 3
+
+
+class MemoryBudget(NamedTuple):
+    execution_count: int = sys.maxsize
+    # Beyond these, a displaced execution loses its progress.
+    suspended_count: int = sys.maxsize
+    allows_disputes: bool = True
+    cache_bytes: int = MAX_DEFAULT_CACHE_BYTES
+
+
+def plan_memory(program: Program, thread_count: int, cache_bytes: int | None) -> MemoryBudget:
+    """Raise if not even one execution fits. Call it before `program` computes anything."""
+    limit_bytes = read_memory_limit_bytes()
+    weights_bytes = MIN_VERSION_COUNT * WEIGHT_BYTES * program.parameter_count
+    fixed_bytes = PROCESS_BYTES + max(weights_bytes, cache_bytes or 0)
+    needs = program.fit_memory(limit_bytes - fixed_bytes)
+    if (spare_bytes := limit_bytes - fixed_bytes - needs.execution_bytes) < 0:
+        advice = "; lower --cache-mib" if (cache_bytes or 0) > weights_bytes else ""
+        raise ConfigurationError(
+            f"this run needs {format_gib(limit_bytes - spare_bytes)} of main memory with device "
+            f"{program.device!r}, but this machine or its container has {format_gib(limit_bytes)}"
+            f"{advice}"
+        )
+    allows_disputes = needs.dispute_bytes <= spare_bytes
+    # One suspended audit comes before a second thread, because every host needs it.
+    suspended_count = int(needs.suspended_bytes <= spare_bytes)
+    spare_bytes -= suspended_count * needs.suspended_bytes
+    extra_count = min(
+        thread_count - 1,
+        needs.max_execution_count - 1,
+        spare_bytes // max(1, needs.execution_bytes),
+    )
+    spare_bytes -= extra_count * needs.execution_bytes
+    if cache_bytes is None:
+        cache_bytes = min(MAX_DEFAULT_CACHE_BYTES, spare_bytes // CACHE_DIVISOR)
+        spare_bytes -= cache_bytes
+    suspended_count += spare_bytes // max(1, needs.suspended_bytes)
+    return MemoryBudget(1 + extra_count, suspended_count, allows_disputes, cache_bytes)

@@ -1,0 +1,84 @@
+"""A volunteer stays within the memory of its machine or container."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from roundledger.client import memory_budget, runner
+from roundledger.client.compute import ComputeEngine
+from roundledger.client.memory_budget import PROCESS_BYTES, MemoryBudget, plan_memory
+from roundledger.client.runner import ProgramRunner
+from roundledger.dispute.party import WithdrawalError
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.training.execution import Progress
+from roundledger.training.program import MemoryNeeds
+
+GIB = 2**30
+NEEDS = MemoryNeeds(6 * GIB, 3 * GIB, 9 * GIB, max_execution_count=3)
+
+
+def plan_for_limit(monkeypatch, limit_gib, cache_bytes=None):
+    """The weights have 1 GiB, and four threads are allowed."""
+    limit_bytes = PROCESS_BYTES + int(limit_gib * GIB)
+    monkeypatch.setattr(memory_budget, "read_memory_limit_bytes", lambda: limit_bytes)
+    program = Mock(parameter_count=GIB // 4, device="cpu", fit_memory=lambda _: NEEDS)
+    return plan_memory(program, 4, cache_bytes)
+
+
+@pytest.mark.parametrize(
+    ("limit_gib", "expected"),
+    [
+        (8, MemoryBudget(1, 0, False, 0)),
+        (9.5, MemoryBudget(1, 0, False, GIB // 2)),
+        (11, MemoryBudget(1, 1, False, 0)),
+        (17, MemoryBudget(2, 1, True, 0)),
+        (30, MemoryBudget(3, 3, True, GIB)),
+    ],
+)
+def test_the_budget_grows_with_the_limit(monkeypatch, limit_gib, expected):
+    assert plan_for_limit(monkeypatch, limit_gib) == expected
+
+
+def test_a_small_machine_is_told_the_need(monkeypatch):
+    with pytest.raises(ConfigurationError, match=r"needs 8\.19 GiB of main memory .* 7\.19 GiB$"):
+        plan_for_limit(monkeypatch, 7)
+    with pytest.raises(ConfigurationError, match="lower --cache-mib"):
+        plan_for_limit(monkeypatch, 9, cache_bytes=4 * GIB)
+
+
+def test_a_dispute_that_does_not_fit_is_left_to_the_referee():
+    with pytest.raises(WithdrawalError, match="memory"):
+        ProgramRunner(None, None, MemoryBudget(allows_disputes=False)).get_dispute_program(None)
+
+
+@pytest.mark.parametrize(("suspended_count", "expected_start_count"), [(0, 3), (1, 1)])
+def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
+    monkeypatch, suspended_count, expected_start_count
+):
+    started, live, live_counts = [], set(), []
+
+    def iterate_contribution(program, slot, weights, dataset):
+        started.append(slot)
+        live.add(slot)
+        live_counts.append(len(live))
+        try:
+            for _ in range(8):
+                yield Progress(1 / 8, lambda: None)
+        finally:
+            live.remove(slot)
+        return slot
+
+    async def run_scenario():
+        engine = ComputeEngine(thread_count=0, duty_cycle=0.99)
+        executor = ProgramRunner(None, engine, MemoryBudget(suspended_count=suspended_count))
+        audit = asyncio.create_task(executor.reexecute_header(Mock(slot="audit"), None, None))
+        for slot in ("first", "second"):
+            for _ in range(6):
+                await asyncio.sleep(0)
+            assert await executor.execute_slot(slot, None, None) == slot
+        assert await audit == "audit"
+
+    monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
+    asyncio.run(run_scenario())
+    assert (started.count("audit"), max(live_counts)) == (expected_start_count, 1 + suspended_count)
