@@ -52,7 +52,7 @@ import os, signal, threading
 from unittest.mock import AsyncMock, Mock
 from roundledger.cli.main import main
 from roundledger.client import volunteer
-def run_endless_self_test(*_):
+def run_endless_self_test(*arguments):
     os.kill(os.getpid(), signal.SIGINT)
     threading.Event().wait()
 volunteer._locate_run = AsyncMock()
