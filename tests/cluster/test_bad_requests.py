@@ -57,7 +57,7 @@ def build_upload_above_norm_cap(host):
 
 
 def list_serving_nodes(test_run, endpoint):
-    return [name for name in test_run.cluster.nodes if name.startswith(endpoint.route.role)]
+    return [name for name in test_run.cluster.nodes if name.startswith(endpoint.route.role or "")]
 
 
 async def fetch_error(test_run, node_name, *request):

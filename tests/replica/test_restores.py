@@ -28,7 +28,7 @@ def copy_disks(cluster):
 
 
 async def restore_nodes(cluster, images, copied_names=None):
-    """The nodes that are not in `copied_names`, by default none, get snapshots of their volumes."""
+    """`copied_names`, by default all nodes, get file copies. The others get volume snapshots."""
     for name in images.keys() & cluster.processes.keys():
         cluster.kill_process(name)
     for name, image in images.items():
@@ -242,7 +242,8 @@ async def test_only_a_majority_of_the_current_keys_stops_the_ledger(cluster):
     first, second, third = (Cosignature(i, item.signature) for i, item in enumerate(signatures))
     await submit_order(cluster, 1, ReplaceReplicaKey(0, derive_key("new").public_key))
     for cosignatures in (), (second,), (second, second), (first, second):
-        assert not await present(cluster, "replica-1", Cosigned(forged, cosignatures))
+        with pytest.raises(InvalidRequestError, match="current replica keys"):
+            await present(cluster, "replica-1", Cosigned(forged, cosignatures))
     await cluster.finalize_rounds(1)
     assert await present(cluster, "replica-1", Cosigned(forged, (second, third)))
 

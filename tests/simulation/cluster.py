@@ -28,11 +28,11 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.node import Replica
-from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.storage.disk import StorageError
 from tests.simulation.confirmer import SimulatedConfirmer

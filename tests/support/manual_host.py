@@ -3,13 +3,26 @@
 from msgspec.structs import replace
 
 from roundledger.client.host import build_header
-from roundledger.protocol.api import disputes, ownership, participation, stripes
+from roundledger.protocol.api import (
+    disputes,
+    fingerprints,
+    health,
+    ownership,
+    participation,
+    related_runs,
+    restores,
+    stripes,
+)
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
+from roundledger.protocol.certificates import Certificate, Cosignature, Cosigned, Finalization
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.contributions import Slot, hash_header
 from roundledger.protocol.enrollment import Invite, build_enrollment
+from roundledger.protocol.history import ChainLink
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.orders import EndRun, Order
+from roundledger.protocol.related_runs import VerdictNotice, VerdictReport
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
@@ -92,3 +105,32 @@ def build_unauthorized_requests(owner, host, accused=None):
     for signed in sign_wrongly(owner.key, invite):
         enrollment = build_enrollment(owner.run, signed, invite_key, derive_key("unenrolled"))
         yield participation.ENROLL, participation.EnrollRequest(enrollment)
+    for signed in sign_wrongly(owner.key, health.HostQuery("localhost")):
+        yield health.MATCH_HOST, health.HostRequest(signed)
+    for signed in sign_wrongly(owner.key, fingerprints.FingerprintsRead()):
+        yield fingerprints.READ_FINGERPRINTS, fingerprints.ReadFingerprintsRequest(signed)
+    for signed in sign_wrongly(owner.key, fingerprints.SealedFingerprints(ciphertext=b"")):
+        yield fingerprints.STORE_FINGERPRINTS, fingerprints.StoreFingerprintsRequest(signed)
+    yield from _build_wrongly_cosigned_requests(owner, sign_wrongly)
+
+
+def _build_wrongly_cosigned_requests(owner, sign_wrongly):
+    def cosign_wrongly(statement):
+        for signed in sign_wrongly(owner.key, statement):
+            yield Cosigned(statement, tuple(Cosignature(i, signed.signature) for i in range(3)))
+
+    manifest, link = owner.run.signed_manifest, ChainLink(1, bytes(32))
+    checkpoint = owner.run.manifest.initial_checkpoint
+    finalization = Finalization(1, checkpoint, bytes(32), 0, 0, 0, 0, link, 0, (), ())
+    for cosigned in cosign_wrongly(finalization):
+        yield restores.PRESENT_CERTIFICATE, restores.PresentRequest(cosigned)
+    for cosigned in cosign_wrongly(VerdictNotice()):
+        report = VerdictReport(manifest=manifest, notice=cosigned)
+        yield related_runs.SUBMIT_VERDICTS, related_runs.ReportRequest(report)
+    closing = ClosingStatement(
+        certificate=Certificate(manifest, finalization, ()),
+        fully_verified_round=0,
+        reason=ClosingReason.RETIRED,
+    )
+    for signed in sign_wrongly(owner.key, closing):
+        yield related_runs.SUBMIT_CLOSING, related_runs.ClosingRequest(signed)

@@ -22,7 +22,7 @@ from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
 from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
 from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 
 MIN_CHECK_INTERVAL_MS = 1_000
 # Times the number of hosts, so that a fleet of any size renews one certificate per interval.
@@ -62,6 +62,7 @@ class RestoreWatcher:
         if self._certificate_path and progress != self._progress:
             self._progress = progress
             self._renewal.set()
+        self.check_exclusions()
 
     def check_exclusions(self) -> None:
         """A restored ledger can outgrow the position unnoticed, so call this after every poll."""
@@ -133,7 +134,9 @@ class RestoreWatcher:
         if (held := self._certificate) is None:
             return False
         request = PresentRequest(Cosigned(held.finalization, held.cosignatures))
-        return (await session.call_replica(PRESENT_CERTIFICATE, request)).is_contradicted
+        with suppress(InvalidRequestError):  # The owner has replaced the keys that signed it.
+            return (await session.call_replica(PRESENT_CERTIFICATE, request)).is_contradicted
+        return False
 
     def _create_session(self, retry_timeout_ms: int | None = None) -> Session:
         """Return one that sends no `min_log_index`, and whose failures request no checks."""

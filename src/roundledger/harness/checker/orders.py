@@ -112,7 +112,7 @@ def apply_order(
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
         case orders.Pardon() | orders.Probation() | InheritProbation():
             return terms  # Their effects end with later entries, so the timeline holds them.
-        case orders.ConfirmReferee():
+        case orders.ConfirmReferee() | orders.ContinueInPlace():
             return terms
         case orders.AddReferee(index):
             return replace(

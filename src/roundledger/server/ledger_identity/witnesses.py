@@ -24,7 +24,7 @@ from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import compute_majority
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service, define_replica_endpoint
 from roundledger.protocol.signatures import Signed, StatementT, verify_signature
 from roundledger.server.caching import LruCache
@@ -114,8 +114,9 @@ class WitnessService:
         is_known = self._links.get(link) or link == self._state.certificate_link
         if not is_known and not (self._missing and self._missing.finalization.as_of == link):
             await self._applier.synchronize()  # A lagging replica lacks the current keys.
-            if _has_current_majority(self._state, cosigned):
-                await self._compare_with_ledger(cosigned)
+            if not _has_current_majority(self._state, cosigned):
+                raise InvalidRequestError("no majority of the current replica keys has signed it")
+            await self._compare_with_ledger(cosigned)
         return restores.PresentReply(self._is_contradicted())
 
     async def _compare_with_ledger(self, cosigned: Cosigned[Finalization]) -> None:
