@@ -34,7 +34,7 @@ from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.config import NodeConfig, NodeSettings, TlsSettings, write_manifest
-from roundledger.server.replica.origin_marker import TRACKING_FILE_NAME
+from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import write_file
 from roundledger.storage.staging import STAGING_NAME, stage_files
