@@ -68,7 +68,7 @@ def test_closed_output_does_not_end_the_work(monkeypatch):
     stream = os.fdopen(write_descriptor, "w")
     monkeypatch.setattr(sys, "stdout", stream)
     with ParticipantView(0) as view:
-        view.show_event(events.Enrolled())
+        view.show_event(events.Enrolled(0))
     with pytest.raises(BrokenPipeError):
         stream.close()
 

@@ -143,10 +143,11 @@ class RunResources:
         return weights, await self.load_dataset(downloader, slot)
 
 
-@dataclass(frozen=True)
+@dataclass
 class ParticipantContext:
     resources: RunResources
     settings: ParticipantSettings
+    # For an invite that names none, it is valid only after the enrollment.
     participant_index: ParticipantIndex
     signing_key: SigningKey
     session: Session

@@ -16,6 +16,8 @@ class Event(Struct, frozen=True, tag=True):
 class Enrolled(Event, frozen=True):
     """The ledger holds the participant's key."""
 
+    participant_index: int
+
 
 class ProgressChanged(Event, frozen=True):
     epoch: int

@@ -6,7 +6,7 @@ import re
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.encoding import Record, decode, encode
-from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.enrollment import Invite, InviteHolder
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantField,
@@ -22,7 +22,8 @@ from roundledger.protocol.signatures import (
 )
 from roundledger.protocol.versions import check_format_version
 
-FORMAT_VERSION = 1
+# An invite that names its participant index keeps version 1.
+FORMAT_VERSION = 2
 MAX_TOKEN_CHARACTERS = 16_384
 _CHECKSUM_BYTES = 4
 # What mail and chat programs add: whitespace, invisible line-break hints, quotes and brackets.
@@ -37,7 +38,7 @@ class _Payload(Record, frozen=True):
     run_id: Digest
     owner_key: PublicKey
     system_roots: bool
-    participant_index: ParticipantField
+    holder: ParticipantField | InviteHolder
     is_host: bool
     is_auditor: bool
     signature: Signature
@@ -57,7 +58,7 @@ class Invitation(Record, frozen=True):
     system_roots: bool = False
 
     def __repr__(self) -> str:
-        return f"Invitation(participant_index={self.invite.body.participant_index})"
+        return f"Invitation({self.invite.body.name})"
 
     @property
     def trust(self) -> ServerTrust:
@@ -77,7 +78,7 @@ def format_invitation(invitation: Invitation) -> str:
             invitation.run_id,
             invitation.owner_key,
             invitation.system_roots,
-            invite.participant_index,
+            invite.holder,
             invite.is_host,
             invite.is_auditor,
             invitation.invite.signature,
@@ -85,7 +86,7 @@ def format_invitation(invitation: Invitation) -> str:
         )
     )
     text = base64.b32encode(payload + _compute_checksum(payload)).decode()
-    return f"rl{FORMAT_VERSION}_{text.rstrip('=').lower()}"
+    return f"rl{FORMAT_VERSION if invite.invite_id else 1}_{text.rstrip('=').lower()}"
 
 
 def parse_invitation(token: str) -> Invitation:
@@ -94,7 +95,7 @@ def parse_invitation(token: str) -> Invitation:
         payload = decode(_extract_payload(token), _Payload)
         invite_key = SigningKey(payload.invite_key_seed).public_key
         invite = Signed(
-            Invite(payload.participant_index, payload.is_host, payload.is_auditor, invite_key),
+            Invite(payload.holder, payload.is_host, payload.is_auditor, invite_key),
             payload.signature,
         )
         verify_signature(payload.run_id, invite, payload.owner_key)
@@ -121,9 +122,10 @@ def _extract_payload(token: str) -> bytes:
         )
     match = _TOKEN.fullmatch(_DECORATION.sub("", token).lower())
     if match is None:
-        raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
+        raise ConfigurationError("this is not an invite: it must start with rl1_ or rl2_")
     version, text = match.groups()
-    check_format_version("the invite", int(version), FORMAT_VERSION)
+    if int(version) != 1:
+        check_format_version("the invite", int(version), FORMAT_VERSION)
     damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
     try:
         data = base64.b32decode(text + "=" * (-len(text) % 8), casefold=True)

@@ -121,14 +121,22 @@ class Participant:
         signing_history: SigningHistory | None = None,
         download_limit: BandwidthLimit | None = None,
     ) -> None:
-        manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
+        manifest, index = resources.run.manifest, enrollment.invite.body.fixed_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
         _configure_session(session, manifest, manifest.policy.round_ms, 0)
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest, download_limit)
         settings = replace(settings, is_host=settings.is_host and enrollment.invite.body.is_host)
         self._context = ParticipantContext(
-            resources, settings, index, signing_key, session, downloader, engine, runner, on_event
+            resources,
+            settings,
+            index or ParticipantIndex(0),
+            signing_key,
+            session,
+            downloader,
+            engine,
+            runner,
+            on_event,
         )
         self.run_id = resources.run.run_id
         self.manifest = manifest
@@ -144,6 +152,11 @@ class Participant:
         self._watcher = RestoreWatcher(self._context)
         self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
 
+    @property
+    def participant_index(self) -> ParticipantIndex:
+        """Valid after `enroll`, which `join_run` has called."""
+        return self._context.participant_index
+
     async def enroll(self) -> None:
         """Redeem the invite. Raise `InvalidRequestError` if another key has redeemed it."""
         await self._watcher.repeat_after_restores(self._enroll_key)
@@ -152,7 +165,9 @@ class Participant:
         """An attempt whose reply was lost may have enrolled the key before another was refused."""
         context = self._context
         try:
-            reply = await Reader(context.session).fetch_participant(context.participant_index)
+            reply = await Reader(context.session).fetch_invited_participant(
+                self._enrollment.invite.body
+            )
         except NotFoundError:
             return False
         return reply.public_key == context.signing_key.public_key
@@ -187,16 +202,18 @@ class Participant:
 
     async def _enroll_key(self) -> None:
         await self._verify_release()
-        await self._context.session.select_replica(
+        _, reply = await self._context.session.select_replica(
             ENROLL,
             EnrollRequest(self._enrollment),
             hedge_ms=ENROLLMENT_HEDGE_MS_PER_HOST * self.manifest.policy.start_host_count,
             refusal_types=(InvalidRequestError,),
         )
+        if self._enrollment.invite.body.fixed_index is None:
+            self._context.participant_index = reply.participant_index
 
     async def _perform_duties(self) -> Departure:
         await self._enroll_key()
-        self._context.emit_event(Enrolled())
+        self._context.emit_event(Enrolled(self.participant_index))
         with self._context.downloader:
             async with TaskScope() as scope:
                 return await self._poll_duties(scope)

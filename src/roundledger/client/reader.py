@@ -7,10 +7,12 @@ from typing import TypeVar, cast
 from roundledger.client.session import Session
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.invites import GET_INVITE, InviteRead
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS, Takedowns
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -98,6 +100,12 @@ class Reader:
             if summary.commit:
                 return build_checkpoint(summary.commit.results)
         raise NotFoundError(f"round {round_number} is not committed")
+
+    async def fetch_invited_participant(self, invite: Invite) -> reads.ParticipantReply:
+        """Raise `NotFoundError` if nobody has redeemed `invite`."""
+        if invite.invite_id:
+            return await self.session.call_replica(GET_INVITE, InviteRead(invite.invite_id))
+        return await self.fetch_participant(invite.participant_index)
 
     async def fetch_participant(
         self, participant_index: ParticipantIndex

@@ -41,7 +41,7 @@ class _SuccessorKey(Record, frozen=True):
 
 
 def format_participant_id(invitation: Invitation) -> str:
-    return f"{invitation.run_id.hex()[:16]}-{invitation.invite.body.participant_index}"
+    return f"{invitation.run_id.hex()[:16]}-{invitation.invite.body.name}"
 
 
 def get_key_path(state_directory: Path, invitation: Invitation) -> Path:
@@ -186,7 +186,7 @@ def _find_successor(state_directory: Path, invitation: Invitation) -> Invitation
     link = _read_link(_get_link_path(state_directory, invitation))
     if link and get_key_path(state_directory, link).exists():
         return link
-    for path in sorted(state_directory.glob(f"*-{invitation.invite.body.participant_index}.key")):
+    for path in sorted(state_directory.glob(f"*-{invitation.invite.body.name}.key")):
         if (record := _read_successor_key(path)) and record.parent_run_id == invitation.run_id:
             return record.invitation
     return None

@@ -127,7 +127,10 @@ async def _read_handover(invitation: Invitation, state_directory: Path) -> HandO
         # A poll would show this key as online in a run that still counts on it.
         if not (await connection.fetch_status()).is_run_complete:
             return None
-        presence = Presence(invitation.invite.body.participant_index, 0, False)
+        invite = invitation.invite.body
+        if (index := invite.fixed_index) is None:
+            index = (await connection.fetch_invited_participant(invite)).participant_index
+        presence = Presence(index, 0, False)
         poller = DutyPoller(connection.session, key.sign(invitation.run_id, presence))
         duties = await poller.fetch_duties(None)
         return None if duties.is_convicted else duties.handover
@@ -295,7 +298,7 @@ async def _claim_invite(
             is_successor = invitation.run_id in await _fetch_closed_ancestry(connection)
         if not is_successor:
             raise VerificationError(f"run {run_id.hex()} at {urls[0]} is not this run's successor")
-        claim = key.sign(run_id, InviteClaim(invitation.invite.body.participant_index))
+        claim = key.sign(run_id, InviteClaim(invitation.invite.body.holder))
         _, reply = await connection.session.select_replica(
             CLAIM_INVITE,
             ClaimRequest(claim),

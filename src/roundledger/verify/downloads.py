@@ -35,7 +35,7 @@ from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import Conviction
+from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -53,6 +53,7 @@ from roundledger.verify.certificates import (
     verify_handover,
 )
 from roundledger.verify.proof_files import (
+    AttributedInclusion,
     ConvictionEvidence,
     CreditEvidence,
     EquivocationEvidence,
@@ -187,14 +188,18 @@ async def refresh_certificate(session: Session, known: VerifiedCertificate) -> V
 
 async def fetch_inclusion_evidence(
     session: Session, round_number: int, host_index: ParticipantIndex
-) -> InclusionEvidence:
+) -> InclusionEvidence | AttributedInclusion:
     reader = Reader(session)
     proof = await reader.fetch_inclusion_proof(round_number, host_index)
     slot = proof.header.body.slot
     if (slot.round_number, slot.host_index) != (round_number, host_index):
         raise VerificationError("the server sent the inclusion proof of another slot")
     enrollment = await fetch_enrollment(reader, proof.header.body.executor_index)
-    return InclusionEvidence(enrollment, proof)
+    evidence = InclusionEvidence(enrollment, proof)
+    if enrollment.invite.body.fixed_index is not None:
+        return evidence
+    request = ParticipantRead(proof.header.body.executor_index)
+    return AttributedInclusion(evidence, (await session.call_replica(GET_CREDIT, request)).notice)
 
 
 async def fetch_credit_evidence(
@@ -227,6 +232,11 @@ async def _fetch_offence(
     reader: Reader, run: Run, conviction: Conviction
 ) -> FraudEvidence | EquivocationEvidence:
     participant_index = conviction.participant_index
+    if conviction.offence is Offence.RELATED_RUN:
+        raise NotFoundError(
+            f"participant {participant_index} was convicted in an ancestor or a successor of this "
+            "run, which has the proof"
+        )
     enrollment = await fetch_enrollment(reader, participant_index)
     match await _fetch_command(reader, conviction.log_index):
         case entries.RecordEquivocation(proof):

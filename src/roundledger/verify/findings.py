@@ -101,7 +101,7 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
         ancestry = findings.ancestry.add_logged(current.finalization.ancestors)
         return replace(findings, certificate=current, ancestry=ancestry)
     if offence := findings.unattributed:
-        participant_index = offence.enrollment.invite.body.participant_index
+        participant_index = offence.signer_index
         try:
             notice = await fetch_conviction_notice(session, participant_index)
         except NotFoundError:
@@ -144,8 +144,12 @@ def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Fin
     match evidence:
         case proof_files.CertificateEvidence(certificate):
             return _describe_certificate(verify_certificate(certificate, owner_key))
-        case proof_files.InclusionEvidence():
+        case proof_files.InclusionEvidence(enrollment):
+            if enrollment.invite.body.fixed_index is None:
+                raise VerificationError("the proof does not show that the ledger enrolled its key")
             return _verify_inclusion(evidence, owner_key)
+        case proof_files.AttributedInclusion():
+            return _verify_attributed_inclusion(evidence, owner_key)
         case proof_files.AbsenceEvidence():
             findings = _describe_certificate(verify_absence(evidence, owner_key))
             round_number = evidence.certificate.finalization.round_number
@@ -180,7 +184,7 @@ def _verify_credit(evidence: proof_files.CreditEvidence, run: Run) -> Findings:
 
 def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: PublicKey) -> Findings:
     enrollment, notice = evidence.offence.enrollment, evidence.notice.body
-    index = enrollment.invite.body.participant_index
+    index = evidence.offence.signer_index
     findings = _verify_offence(evidence.offence, owner_key, f"Participant {index}")
     verify_cosignatures(findings.run, evidence.notice, notice.key_replacements)
     if (notice.conviction.participant_index, notice.public_key) != (index, enrollment.public_key):
@@ -206,8 +210,9 @@ def _verify_offence(
 def _verify_signer(
     run: Run, enrollment: Enrollment, participant_index: ParticipantIndex
 ) -> PublicKey:
-    enrolled_index = verify_enrollment(run, enrollment).participant_index
-    if enrolled_index != participant_index:
+    """If the invite names no index, the caller needs a notice of the replicas too."""
+    enrolled_index = verify_enrollment(run, enrollment).fixed_index
+    if enrolled_index not in (None, participant_index):
         raise VerificationError(
             f"the enrollment is for participant {enrolled_index}, expected {participant_index}"
         )
@@ -245,6 +250,21 @@ def _verify_inclusion(evidence: proof_files.InclusionEvidence, owner_key: Public
         f"fills {_describe_slot(header.slot)}, which is final.",
         checks_run=(*findings.checks_run, "inclusion", "enrollment", "signatures"),
     )
+
+
+def _verify_attributed_inclusion(
+    evidence: proof_files.AttributedInclusion, owner_key: PublicKey
+) -> Findings:
+    findings = _verify_inclusion(inclusion := evidence.inclusion, owner_key)
+    index, public_key = inclusion.proof.header.body.executor_index, inclusion.enrollment.public_key
+    notice = verify_cosignatures(
+        findings.run, evidence.notice, evidence.notice.body.key_replacements
+    )
+    if (notice.participant_index, notice.public_key) != (index, public_key):
+        raise VerificationError(
+            f"the ledger did not enroll key {public_key.hex()} for participant {index}"
+        )
+    return findings
 
 
 def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run, signer_name: str) -> Findings:

@@ -16,6 +16,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
 from roundledger.protocol.identifiers import (
     ParticipantField,
+    ParticipantIndex,
 )
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
@@ -28,6 +29,13 @@ class InclusionEvidence(Record, frozen=True, tag="inclusion"):
     # That of the header's executor.
     enrollment: Enrollment
     proof: InclusionProof
+
+
+class AttributedInclusion(Record, frozen=True, tag="attributed_inclusion"):
+    """For an invite that names no index, only the notice shows whose key signed the header."""
+
+    inclusion: InclusionEvidence
+    notice: Cosigned[CreditNotice]
 
 
 class Neighbor(Record, frozen=True):
@@ -55,11 +63,19 @@ class FraudEvidence(Record, frozen=True, tag="fraud"):
     enrollment: Enrollment
     proof: FraudProof
 
+    @property
+    def signer_index(self) -> ParticipantIndex:
+        return self.proof.party_index
+
 
 class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
     manifest: SignedManifest
     enrollment: Enrollment
     proof: EquivocationProof
+
+    @property
+    def signer_index(self) -> ParticipantIndex:
+        return self.proof.first.body.executor_index
 
 
 class ConvictionEvidence(Record, frozen=True, tag="conviction"):
@@ -72,6 +88,7 @@ class ConvictionEvidence(Record, frozen=True, tag="conviction"):
 Evidence = (
     CertificateEvidence
     | InclusionEvidence
+    | AttributedInclusion
     | FraudEvidence
     | EquivocationEvidence
     | ConvictionEvidence

@@ -120,7 +120,7 @@ class LeanParticipant:
         invite_key = SigningKey(invitation.invite_key_seed)
         enrollment = build_enrollment(self._resources.run, invitation.invite, invite_key, self._key)
         await self._call_replica(api.ENROLL, api.EnrollRequest(enrollment))
-        self._on_event(Enrolled())
+        self._on_event(Enrolled(self._index))
 
     async def _poll_duties(self) -> Departure:
         settings, invite = self._spec.settings, self._spec.invitation.invite.body
