@@ -52,11 +52,11 @@ import os, signal, threading
 from unittest.mock import AsyncMock, Mock
 from roundledger.cli.main import main
 from roundledger.client import volunteer
-def run_endless_self_test(*arguments):
+def run_endless_self_test(*_):
     os.kill(os.getpid(), signal.SIGINT)
     threading.Event().wait()
 volunteer._locate_run = AsyncMock()
-for name in "is_built_in", "load_program", "RunResources", "WeightsCache":
+for name in "is_built_in", "load_program", "plan_memory", "RunResources", "WeightsCache":
     setattr(volunteer, name, Mock())
 volunteer.verify_installed_program = run_endless_self_test
 main()
