@@ -11,6 +11,7 @@ from roundledger.cli.creation import report_run
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.orders import YesOption, confirm_action, print_notes, query_cluster
 from roundledger.cli.output import print_report
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 
 if TYPE_CHECKING:
     from roundledger.owner.recovery.history import RecoveredHistory
@@ -120,13 +121,31 @@ def _open_sources(
     import asyncio
 
     from roundledger.owner.recovery.archive_source import download_archive_source
-    from roundledger.owner.recovery.sources import download_node_source, open_source
+    from roundledger.owner.recovery.sources import open_source
 
     directory = owner.directory
     files = [open_source(path, owner.run) for path in (directory.path, *paths)]
-    nodes = asyncio.run(download_node_source(owner, scratch_path, print_notes))
+    nodes = asyncio.run(_download_nodes(owner, scratch_path))
     archive = None if skips_archive else download_archive_source(directory, scratch_path)
     return [*files, *filter(None, (nodes, archive))]
+
+
+async def _download_nodes(owner: Owner, scratch_path: Path) -> Source | None:
+    """Read the running copies of the nodes, or else start those in the run directory."""
+    from roundledger.harness.cluster import LocalCluster
+    from roundledger.owner.recovery.node_source import download_node_source, mark_node_copies
+
+    source = await download_node_source(owner, scratch_path, print_notes)
+    if source or not mark_node_copies(owner.directory):
+        return source
+    print_notes(f"Reading the nodes in {owner.directory.nodes_path}, which now serve only reads.")
+    try:
+        async with LocalCluster(owner.directory.path, tolerates_faults=True):
+            return await download_node_source(owner, scratch_path, print_notes)
+    except RoundledgerError as error:
+        raise ConfigurationError(
+            f"cannot read those nodes: {error}; to go on without them, move their data away"
+        ) from error
 
 
 def _describe_history(history: RecoveredHistory) -> list[str]:

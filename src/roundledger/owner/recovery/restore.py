@@ -34,7 +34,7 @@ from roundledger.owner.takedowns import build_exclusion
 from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.manifest import Manifest, ManifestExtensions, Run
 from roundledger.protocol.orders import Action, Pause
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
@@ -44,7 +44,8 @@ from roundledger.server.replica.state.summaries import summarize_participant
 from roundledger.storage.closing_files import CLOSING_NAME, PARENT_CLOSING_NAME, write_closing_file
 from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import write_file
-from roundledger.training.registry import find_program_class
+from roundledger.training.device_test import has_same_device_test
+from roundledger.training.registry import find_program_class, load_program
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,9 @@ class Restoration:
                 participants=self._list_participants(),
                 actions=self._list_actions(recipe, dataset),
             )
-            unsigned = UnsignedRun(settings, recipe, self.owner, state.manifest.extensions)
+            unsigned = UnsignedRun(
+                settings, recipe, self.owner, _select_extensions(state.manifest, recipe)
+            )
             if not (run_file_path := RunDirectory(path).run_file_path).exists():
                 write_file(run_file_path, format_run_file(settings).encode())
             get_stripe = partial(parent.build_stripe, recipe)
@@ -168,3 +171,13 @@ class Restoration:
             withdrawals=tuple(history.withdrawals),
         )
         return self.owner.key.sign(self.owner.run.run_id, statement)
+
+
+def _select_extensions(manifest: Manifest, recipe: RecipeV2) -> ManifestExtensions:
+    """An edited draft can change the self-test, and wrong digests would lock every device out."""
+    extensions = manifest.extensions
+    if extensions.self_test_digests and not has_same_device_test(
+        load_program(recipe), load_program(manifest.recipe)
+    ):
+        return replace(extensions, self_test_digests=())
+    return extensions

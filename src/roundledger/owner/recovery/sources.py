@@ -1,30 +1,21 @@
 """The copies from which `restore` learns how a lost run ended. All are verified when read."""
 
-import asyncio
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from roundledger.client.session import Session
 from roundledger.client.state_directory import read_record_kind
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.recovery.backup import download_fingerprints
 from roundledger.owner.recovery.history_directory import (
     HistoryDirectory,
-    download_history,
     iterate_stored_entries,
     open_history,
 )
-from roundledger.owner.requests import open_session
-from roundledger.owner.signing import Owner
-from roundledger.protocol.api.common import Read
-from roundledger.protocol.api.restores import GET_RESTORE, RestoreReply
 from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import RequestError, UnavailableError, WrongNodeError
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import StripeState
@@ -34,13 +25,6 @@ from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.proof_files import CertificateEvidence, read_proof_file
 from roundledger.verify.replay import derive_certified_stripes
 from roundledger.verify.reporting import label_errors
-
-# An overloaded run must not be taken for a lost one.
-REPLICA_TIMEOUT_MS = 15_000
-_ALIVE_MESSAGE = (
-    "the run's replicas still answer, and can finalize further rounds; use "
-    "`roundledger hand-over`, or run `roundledger backup` and then stop them"
-)
 
 
 @dataclass(frozen=True)
@@ -131,7 +115,7 @@ def _open_export(path: Path, run: Run) -> Source:
     return Source(str(path), [], [checkpoint], export, [export.stored_dataset], None, log_index)
 
 
-def _open_history(name: str, history: HistoryDirectory) -> Source:
+def open_history_source(name: str, history: HistoryDirectory) -> Source:
     checkpoints = [
         StoredCheckpoint(
             name, item.directory.read_certificate(), item.read_stripes, item.has_optimizer
@@ -143,7 +127,7 @@ def _open_history(name: str, history: HistoryDirectory) -> Source:
 
 
 def _open_run_directory(directory: RunDirectory, run: Run) -> Source:
-    history = _open_history(str(directory.path), open_history(directory.path, run))
+    history = open_history_source(str(directory.path), open_history(directory.path, run))
     nodes = map(directory.get_node_directory, run.manifest.list_group_names(0))
     recipe = run.manifest.recipe
     datasets = [
@@ -152,46 +136,3 @@ def _open_run_directory(directory: RunDirectory, run: Run) -> Source:
         StoredDataset(recipe, directory.path / "dataset.txt", directory.shards_path),
     ]
     return replace(history, datasets=datasets, owner_path=directory.owner_path)
-
-
-async def _ask_replicas(session: Session) -> list[RestoreReply]:
-    """Return the replies of those that answer. Raise if they may finalize further rounds."""
-
-    async def ask_replica(name: str) -> RestoreReply | None:
-        try:
-            return await session.transport.call(
-                name, GET_RESTORE, Read(), timeout_ms=REPLICA_TIMEOUT_MS
-            )
-        except (UnavailableError, WrongNodeError):
-            return None
-        except RequestError as error:
-            raise ConfigurationError(f"{_ALIVE_MESSAGE}. {name} says: {error}") from error
-
-    replies = list(filter(None, await asyncio.gather(*map(ask_replica, session.replica_names))))
-    if replies and not any(item.nonce is not None or item.is_contradicted for item in replies):
-        raise ConfigurationError(_ALIVE_MESSAGE)
-    return replies
-
-
-async def download_node_source(
-    owner: Owner, scratch_path: Path, report_note: Callable[[str], None]
-) -> Source | None:
-    """Read nodes that were started from copies of their disks, and so serve only reads.
-
-    Raise if the run is alive instead. Return None if no replica answers.
-    """
-    directory, run, name = owner.directory, owner.run, "the restored nodes"
-    async with open_session(directory) as session:
-        if not (replies := await _ask_replicas(session)):
-            return None
-        history = HistoryDirectory(scratch_path / "nodes", run)
-        try:
-            await download_history(session, history, directory.shards_path)
-            await download_fingerprints(session, owner)
-        except RequestError as error:
-            report_note(f"Not read completely: {name}: {error}")
-        replies += await _ask_replicas(session)
-    source = _open_history(name, history)
-    presented = filter(None, (reply.certificate for reply in replies))
-    certificates = [*source.certificates, *(verify_own_certificate(c, run) for c in presented)]
-    return replace(source, certificates=certificates)

@@ -52,7 +52,10 @@ def load_start(
     if not checkpoint.has_optimizer:
         earlier = (i for i in candidates if i.has_optimizer and i.round_number < round_number)
         if not (loaded := _load_first(earlier, report_note)):
-            report_note("No source has an optimizer state, so it and the schedule start afresh.")
+            report_note(
+                "No source has an optimizer state, so it and the schedule start afresh. An export "
+                "would give it."
+            )
             return ParentCheckpoint(manifest, link, weights, ())
         checkpoint, states = loaded
         report_note(f"The optimizer state is that of round {checkpoint.round_number}.")

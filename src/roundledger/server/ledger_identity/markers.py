@@ -126,6 +126,12 @@ def write_stamp(disk: Disk) -> None:
         disk.delete_file(f"{prefix}{number}")
 
 
+def mark_copied_directory(disk: Disk) -> None:
+    """Declare what `is_copied_directory` cannot detect, as in a copy of an earlier release."""
+    _create_empty_file(disk, name := f"{STAMP_FILE_NAME}.0")
+    write_snapshot(disk, STAMP_FILE_NAME, encode(_StampFile(1, name, "")))
+
+
 def _format_origin_prefix(run_id: Digest) -> str:
     return f"origin.{run_id.hex()[:16]}."
 
