@@ -13,7 +13,12 @@ from tests.simulation.corruption import corrupt_cached_value, corrupt_command, c
 from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
 from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
-from tests.simulation.owner_orders import order_probation, take_data_down, withdraw_rounds
+from tests.simulation.owner_orders import (
+    order_probation,
+    redeem_invite,
+    take_data_down,
+    withdraw_rounds,
+)
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_parent
 from tests.simulation.workload import amend_timing
@@ -84,7 +89,9 @@ FEATURES = {
     "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
-    "owner_orders": Feature(1, (take_data_down, withdraw_rounds, order_probation), _read_data),
+    "owner_orders": Feature(
+        1, (take_data_down, withdraw_rounds, redeem_invite, order_probation), _read_data
+    ),
     "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),

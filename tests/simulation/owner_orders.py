@@ -2,7 +2,16 @@
 
 from contextlib import suppress
 
-from roundledger.protocol.orders import ExcludeData, Probation, RemoveData, Withdraw
+from roundledger.protocol.api.participation import ENROLL, EnrollRequest
+from roundledger.protocol.orders import (
+    ExcludeData,
+    InviteSelection,
+    Probation,
+    ReinstateInvites,
+    RemoveData,
+    RevokeInvites,
+    Withdraw,
+)
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.takedowns import (
     ChunkRange,
@@ -65,3 +74,18 @@ async def order_probation(injector):
         index = injector.random.choice(sorted(state.participants))
         injector.record_fault("probation", index)
         await injector.simulation.submit_order(Probation(index, injector.random.randint(1, 4)))
+
+
+async def redeem_invite(injector):
+    """Its holder has no role, so that no round waits for it."""
+    simulation, random = injector.simulation, injector.random
+    number, min_index = random.getrandbits(32), len(simulation.configuration.participants) + 1
+    enrollment = simulation.keyed_run.build_id_enrollment(number, min_index, is_host=False)
+    selection = InviteSelection(invite_ids=(enrollment.invite.body.invite_id,))
+    injector.record_fault("invite_id", number)
+    if random.random() < 0.3:
+        await simulation.submit_order(RevokeInvites(selection))
+        await simulation.submit_order(ReinstateInvites(selection))
+    await simulation.create_session("owner").call_replica(ENROLL, EnrollRequest(enrollment))
+    if random.random() < 0.5:
+        await simulation.submit_order(RevokeInvites(selection))

@@ -236,7 +236,9 @@ class Simulation(SimulatedCluster):
         """With no fault left, every reliable host contributes again, and the run ends cleanly."""
         timeline, plans = self.monitor.timeline, list(enumerate(self.configuration.participants))
         enrolled = self.monitor.state.participants
-        await self.wait_for_ledger(lambda: len(enrolled) == len(plans), "every enrollment")
+        await self.wait_for_ledger(
+            lambda: enrolled.keys() >= dict(plans).keys(), "every enrollment"
+        )
         # An audit that only silent auditors may run waits until the owner revokes them.
         if silent_indexes := tuple(index for index, plan in plans if plan.stops_auditing):
             await self.limit_duration(self.submit_order(Revoke(silent_indexes)), "a revocation")

@@ -103,7 +103,7 @@ class ParticipantRunner:
             max_parallel_audits=thread_count,
             max_audits_per_round=max_audits_per_round,
         )
-        view = ParticipantView(self._invitation.invite.body.participant_index)
+        view = ParticipantView(self._invitation.invite.body.fixed_index)
         with _open_runner(as_json) as runner:
             with view:
                 work = partial(self._run_participant, settings, view)
@@ -184,7 +184,9 @@ class ParticipantRunner:
                     key_path = get_key_path(
                         directory, find_latest_invitation(directory, invitation, participant.run_id)
                     )
-                    view.show_start(participant.manifest, key_path, self._limits)
+                    view.show_start(
+                        participant.manifest, participant.participant_index, key_path, self._limits
+                    )
                     if invitation.invite.body.is_auditor and not settings.is_auditor:
                         view.show_unused_auditor_role()
                     departure = await participant.run()

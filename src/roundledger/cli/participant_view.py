@@ -64,7 +64,8 @@ class _OptionalOutput:
 
 
 class ParticipantView:
-    def __init__(self, participant_index: ParticipantIndex) -> None:
+    def __init__(self, participant_index: ParticipantIndex | None) -> None:
+        # None until the ledger has assigned it.
         self._participant_index = participant_index
         self._console = Console(
             file=cast(TextIO, _OptionalOutput()), highlight=False, soft_wrap=True
@@ -86,9 +87,12 @@ class ParticipantView:
     def __exit__(self, *exception_info: object) -> None:
         self._status.stop()
 
-    def show_start(self, manifest: Manifest, key_path: Path, limits: ResourceLimits) -> None:
+    def show_start(
+        self, manifest: Manifest, index: ParticipantIndex, key_path: Path, limits: ResourceLimits
+    ) -> None:
+        self._participant_index = index
         self._progress, self._last_audited_round = None, 0  # Those of a predecessor.
-        self._diagnosis = PaceDiagnosis(manifest, self._participant_index, limits)
+        self._diagnosis = PaceDiagnosis(manifest, index, limits)
         self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
         self._print_line(f"Your key is {key_path}; the invite works with this key only.")
 
@@ -106,7 +110,8 @@ class ParticipantView:
 
     def show_event(self, event: ParticipantEvent) -> None:
         match event:
-            case events.Enrolled():
+            case events.Enrolled(index):
+                self._participant_index = ParticipantIndex(index)
                 self._print_line(f"Enrolled as participant {self._participant_index}.")
             case ProgressChanged():
                 self._show_progress(event)

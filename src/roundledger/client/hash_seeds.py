@@ -35,9 +35,9 @@ def has_pinned_hash_seed() -> bool:
     return int(subprocess.check_output(arguments, env=environment)) == hash(_PROBE_TEXT)
 
 
-def restart_with_hash_seed(participant_index: int, *, may_restart: bool) -> NoReturn:
-    """Start this command again with the participant's seed. Python reads it only at start."""
-    hash_seed = str(select_hash_seed(participant_index))
+def restart_with_hash_seed(invite_number: int, *, may_restart: bool) -> NoReturn:
+    """Start this command again with the seed of an invite. Python reads it only at start."""
+    hash_seed = str(select_hash_seed(invite_number))
     if not may_restart or sys.flags.ignore_environment or _RESTART_VARIABLE in os.environ:
         raise ConfigurationError(
             f"the run's program is a plug-in, whose results may depend on the hash seed: start "

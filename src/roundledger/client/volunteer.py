@@ -14,6 +14,7 @@ from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVI
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import (
     DisputeJoined,
+    Enrolled,
     ParticipantEvent,
     ProgressChanged,
     RequestFailed,
@@ -56,6 +57,7 @@ from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
 from roundledger.protocol.signatures import SigningKey
@@ -139,8 +141,9 @@ async def join_run(
             is_plugin = not is_built_in(program_name)
             if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
                 lock.close()
-                participant_index = invitation.invite.body.participant_index
-                restart_with_hash_seed(participant_index, may_restart=may_restart_process)
+                invite = invitation.invite.body
+                number = invite.invite_id[0] if invite.invite_id else invite.participant_index
+                restart_with_hash_seed(number, may_restart=may_restart_process)
             outdated_path = await asyncio.to_thread(find_outdated_import, program_name)
             if may_restart_process and (
                 outdated_path or await asyncio.to_thread(has_release_changed, program_name)
@@ -182,9 +185,6 @@ async def join_run(
             {},
             invitation.trust,
             run_id=run.run_id,
-            credential=format_credential(
-                run.run_id, invitation.invite.body.participant_index, signing_key
-            ),
             upload_bytes_per_second=limits.upload_bytes_per_second,
             download_bytes_per_second=limits.download_bytes_per_second,
         )
@@ -195,8 +195,17 @@ async def join_run(
         transport.add_node_urls(node_urls)
         url_follower = UrlFollower(transport, resources, node_urls, key_path.with_suffix(".urls"))
 
+        def set_credential(index: int | None) -> None:
+            if index is not None:
+                participant_index = ParticipantIndex(index)
+                transport.credential = format_credential(run.run_id, participant_index, signing_key)
+
+        set_credential(invitation.invite.body.fixed_index)
+
         def handle_event(event: ParticipantEvent) -> None:
-            if isinstance(event, RequestFailed | DisputeJoined):
+            if isinstance(event, Enrolled):  # A restored ledger can assign another index.
+                set_credential(event.participant_index)
+            elif isinstance(event, RequestFailed | DisputeJoined):
                 url_follower.refresh_requested.set()
                 watcher.check_requested.set()
             elif isinstance(event, ProgressChanged):
@@ -228,6 +237,8 @@ async def join_run(
                 download_limit=transport.download_limit,
             )
             await _enroll_key(participant, key_path, is_new=saved_key is None)
+            if invitation.invite.body.fixed_index is None:
+                set_credential(participant.participant_index)
             yield participant
 
 

@@ -171,8 +171,11 @@ class ReplyChecker:
                 } <= self.eligible_indexes
                 require_condition(not is_eligible, "P7", "an honest upload got %r", error)
             case participation.EnrollRequest() | participation.PollRequest(), InvalidRequestError():
-                signed = getattr(request, "presence", None) or request.enrollment.invite
-                is_eligible = signed.body.participant_index in self.eligible_indexes
+                if isinstance(request, participation.PollRequest):
+                    index = request.presence.body.participant_index
+                else:
+                    index = request.enrollment.invite.body.fixed_index
+                is_eligible = index in self.eligible_indexes
                 require_condition(not is_eligible, "P7", "an honest request got %r", error)
             case _, EpochSupersededError():
                 require_condition(

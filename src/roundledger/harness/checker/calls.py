@@ -104,7 +104,7 @@ class CallChecker:
         elif isinstance(request, PollRequest):
             self._duties.check_duties(request, reply, position.log_index)
         elif isinstance(request, EnrollRequest):
-            self._check_enrollment(request.enrollment, position.log_index)
+            self._check_enrollment(request.enrollment, reply.participant_index, position.log_index)
         elif isinstance(request, ChallengeRequest):
             self._check_challenge(request.challenge.body, position.log_index)
         elif isinstance(request, OrderRequest):
@@ -151,8 +151,8 @@ class CallChecker:
             case _:
                 raise ViolationError(Check.ERROR_MEANING, f"undocumented code {error.code!r}")
 
-    def _check_enrollment(self, enrollment: Enrollment, log_index: int) -> None:
-        member = self._timeline.members.get(enrollment.invite.body.participant_index)
+    def _check_enrollment(self, enrollment: Enrollment, index: int, log_index: int) -> None:
+        member = self._timeline.members.get(index)
         key = member.public_key if member and member.enroll_index <= log_index else None
         require_equal(Check.DURABLE_ACKNOWLEDGEMENT, "the enrolled key", key, enrollment.public_key)
 

@@ -19,8 +19,9 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import decode
+from roundledger.protocol.enrollment import Enrollment, InviteHolder
 from roundledger.protocol.history import CommittedRound, Variation
-from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.orders import Order, Probation
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
@@ -45,7 +46,7 @@ class LedgerInterpreter:
         self._rollbacks = RollbackRules(timeline, truth)
         self._related = RelatedRunRules(timeline, log)
         self._probations = ProbationRules(timeline, log)
-        self._final_round = 0
+        self._final_round = self._next_participant_index = 0
         self._terms = timeline.states[0].terms
         self._log_index = self._time_ms = self._deadline_ms = 0
 
@@ -91,13 +92,7 @@ class LedgerInterpreter:
         timeline, log_index = self._timeline, self._log_index
         match command:
             case entries.Enroll(enrollment):
-                invite = enrollment.invite.body
-                member = Member(log_index, enrollment.public_key, invite.is_host, invite.is_auditor)
-                if invite.participant_index not in self._terms.revocations:
-                    timeline.members.setdefault(invite.participant_index, member)
-                    timeline.invite_keys.setdefault(invite.participant_index, invite.invite_key)
-                    count = self._terms.find_inherited_probation(invite.participant_index)
-                    timeline.probations[invite.participant_index].append((log_index, count))
+                self._enroll_key(enrollment)
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
             case entries.ActivateRevision(revision):
@@ -143,6 +138,25 @@ class LedgerInterpreter:
         accepted.exclusions_digest = signed.exclusions_digest
         self._audits.record_acceptance(accepted)
 
+    def _enroll_key(self, enrollment: Enrollment) -> None:
+        timeline, invite, terms = self._timeline, enrollment.invite.body, self._terms
+        if (index := invite.fixed_index) is None and isinstance(invite.holder, InviteHolder):
+            index = ParticipantIndex(max(invite.holder.min_index, self._next_participant_index))
+            while index in terms.revocations:
+                index = ParticipantIndex(index + 1)
+        is_revoked = index in terms.revocations or invite.invite_id in terms.revoked_invites
+        is_redeemed = index in timeline.members or invite.invite_id in timeline.invite_indexes
+        if index is None or is_revoked or is_redeemed:
+            self._report_stale_entry(Check.OWNER_ORDER, f"invite {invite.name} is not valid")
+            return
+        self._next_participant_index = max(self._next_participant_index, index + 1)
+        key, log_index = enrollment.public_key, self._log_index
+        timeline.members[index] = Member(log_index, key, invite.is_host, invite.is_auditor)
+        timeline.invite_keys[index] = invite.invite_key
+        if invite.invite_id:
+            timeline.invite_indexes[invite.invite_id] = index
+        timeline.probations[index].append((log_index, terms.find_inherited_probation(index)))
+
     def _report_violations(self, event: str, violations: Iterable[Violation]) -> None:
         for item in violations:
             message = f"{event} at log_index={self._log_index} although {item.message}"
@@ -163,7 +177,14 @@ class LedgerInterpreter:
             len(timeline.attempts) - 1,
             timeline.revision_index < log_index,
         )
-        terms = apply_order(self._terms, order, last_opened_round, self._final_round, is_revised)
+        terms = apply_order(
+            self._terms,
+            order,
+            last_opened_round,
+            self._final_round,
+            is_revised,
+            self._timeline.invite_indexes,
+        )
         if terms is None:
             self._report_stale_entry(Check.OWNER_ORDER, f"order {order.sequence_number} is void")
             return

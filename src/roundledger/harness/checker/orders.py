@@ -9,6 +9,7 @@ from msgspec import structs
 from roundledger.protocol import orders
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import AuditPolicy, Manifest
 from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from roundledger.protocol.rpc import NodeRole
@@ -37,6 +38,7 @@ class RunTerms:
     is_retired: bool = False
     # By participant index: the last round that had opened at its revocation.
     revocations: Mapping[int, int] = field(default_factory=dict)
+    revoked_invites: frozenset[bytes] = frozenset()
     # (first round, schedule) of each amendment.
     schedules: tuple[tuple[int, Schedule], ...] = ()
     applied_orders: tuple[orders.Order, ...] = ()
@@ -91,8 +93,31 @@ def _is_removable(terms: RunTerms, chunks: RemovedChunks, final_round: int) -> b
     )
 
 
+def _change_invites(
+    terms: RunTerms,
+    action: orders.RevokeInvites | orders.ReinstateInvites,
+    last_opened_round: int,
+    invite_indexes: Mapping[bytes, int],
+) -> RunTerms:
+    ids, revocations = set(action.selection.invite_ids), terms.revocations
+    indexes = {*action.selection.participant_indexes}.union(
+        ParticipantIndex(invite_indexes[item]) for item in ids if item in invite_indexes
+    )
+    if isinstance(action, orders.RevokeInvites):
+        added: dict[int, int] = dict.fromkeys(indexes, last_opened_round)
+        unredeemed = terms.revoked_invites | ids.difference(invite_indexes)
+        return replace(terms, revocations={**added, **revocations}, revoked_invites=unredeemed)
+    kept = {index: revocations[index] for index in revocations.keys() - indexes}
+    return replace(terms, revocations=kept, revoked_invites=terms.revoked_invites - ids)
+
+
 def apply_order(
-    terms: RunTerms, order: orders.Order, last_opened_round: int, final_round: int, is_revised: bool
+    terms: RunTerms,
+    order: orders.Order,
+    last_opened_round: int,
+    final_round: int,
+    is_revised: bool,
+    invite_indexes: Mapping[bytes, int],
 ) -> RunTerms | None:
     """Return None if the order has no effect."""
     if any(order.sequence_number <= earlier.sequence_number for earlier in terms.applied_orders):
@@ -114,6 +139,8 @@ def apply_order(
             return terms  # Their effects end with later entries, so the timeline holds them.
         case orders.ConfirmReferee() | orders.ContinueInPlace():
             return terms
+        case orders.RevokeInvites() | orders.ReinstateInvites() as action:
+            return _change_invites(terms, action, last_opened_round, invite_indexes)
         case orders.AddReferee(index):
             return replace(
                 terms, referees={NodeRole.REFEREE.format_name(index): True, **terms.referees}

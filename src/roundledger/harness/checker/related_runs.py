@@ -42,7 +42,9 @@ class RelatedRunRules:
         indexes = self._pending.keys() & timeline.members.keys()
         for index in () if timeline.states[-1].terms.is_retired else indexes:
             for verdict in self._pending.pop(index):
-                if verdict.invite_key != timeline.invite_keys[index]:
+                id_index = timeline.invite_indexes.get(verdict.invite_id or b"")
+                has_same_id = id_index == index or not verdict.invite_id
+                if verdict.invite_key != timeline.invite_keys[index] or not has_same_id:
                     continue
                 if not timeline.is_convicted(index, log_index):
                     required.add(index)

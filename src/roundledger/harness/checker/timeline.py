@@ -59,6 +59,8 @@ class Timeline:
         self.members: dict[int, Member] = {}
         # By participant index. The invites of one operator share their key.
         self.invite_keys: dict[int, PublicKey] = {}
+        # The participant index of each redeemed invite id.
+        self.invite_indexes: dict[bytes, int] = {}
         # By participant index: the log indexes of its convictions and pardons, which alternate.
         self.conviction_indexes: dict[int, list[int]] = {}
         # (participant index, log index) of each conviction for a pass.
