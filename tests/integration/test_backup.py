@@ -5,7 +5,6 @@ import shutil
 import subprocess
 from contextlib import ExitStack
 
-from roundledger.cli.continuation import continue_run
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -41,10 +40,13 @@ def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
                 restored_path, lambda item: (item["waiting_for"] or {}).get("code") == HELD_CODE
             )
             last_round = held["head_round"]
-            continue_run(restored_path)
+            assert run_json("continue", restored_path)["orders"]
+            assert not run_json("continue", restored_path)["orders"]
             wait_for_status(restored_path, lambda item: item["final_round"] > last_round + 1)
             run_json("pause", restored_path)
             run_json("export", tmp_path / "export", *options)
+    [certificate_path] = (tmp_path / "host").glob("*.certificate")
+    run_json("verify", certificate_path, *options[2:])
     assert (
         run_json("replay", tmp_path / "export", "--reexecute")["final_rounds"]
         > status["head_round"]

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from roundledger.client.certificate_store import CertificateStore
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.exclusions import KnownExclusions
@@ -87,6 +88,8 @@ class RunResources:
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
         self.exclusions = KnownExclusions(run.manifest.format_version)
+        # Unless a caller sets this, its participants fetch no certificates.
+        self.certificate_store: CertificateStore | None = None
         self.weights_cache = weights_cache or WeightsCache(recipe)
 
     async def compute_initial_stripe(self, stripe_index: int) -> None:

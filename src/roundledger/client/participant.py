@@ -228,7 +228,7 @@ class Participant:
             raise
         resources = context.resources
         resources.exclusions.observe_duties(duties, poller.source_name)
-        self._watcher.check_exclusions()
+        self._watcher.observe_duties(duties)
         resources.round_ms = context.downloader.round_ms = duties.round_ms or policy.round_ms
         resources.move_timeout_ms = duties.move_timeout_ms or policy.move_timeout_ms
         _configure_session(context.session, self.manifest, resources.round_ms, duties.host_count)

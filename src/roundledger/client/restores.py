@@ -7,13 +7,11 @@ therefore keeps a recent certificate, and presents it before it works and before
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import RequestFailed
 from roundledger.client.session import WITNESS_COUNT, Session
-from roundledger.client.state_directory import read_certificate, save_certificate
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS
@@ -37,9 +35,7 @@ class LedgerRestoredError(RoundledgerError):
 
 
 class RestoreWatcher:
-    def __init__(self, context: ParticipantContext, certificate_path: Path | None = None) -> None:
-        self._certificate_path = certificate_path
-        self._certificate = read_certificate(certificate_path) if certificate_path else None
+    def __init__(self, context: ParticipantContext) -> None:
         self._is_presented = False
         self._renewal = asyncio.Event()
         self._host_count = 1
@@ -57,15 +53,12 @@ class RestoreWatcher:
             self._position_check.set()
 
     def observe_duties(self, duties: Duties) -> None:
+        """A restored ledger can outgrow the position unnoticed, so call this after every poll."""
         self._host_count = max(1, duties.host_count)
         progress = duties.position.epoch, duties.final_round
-        if self._certificate_path and progress != self._progress:
+        if self._context.resources.certificate_store and progress != self._progress:
             self._progress = progress
             self._renewal.set()
-        self.check_exclusions()
-
-    def check_exclusions(self) -> None:
-        """A restored ledger can outgrow the position unnoticed, so call this after every poll."""
         if self._exclusions.is_contradicted or self._exclusions.revision != self._revision:
             self._exclusions_check.set()
 
@@ -120,18 +113,15 @@ class RestoreWatcher:
                 continue
 
     async def _renew_certificate(self, session: Session) -> None:
-        if await self._present_certificate(session):
-            return
-        latest = (await session.call_replica(GET_CERTIFICATE, CertificateRead())).certificate
-        held_index = self._certificate.finalization.as_of.log_index if self._certificate else 0
-        if latest.finalization.as_of.log_index > held_index:
-            self._certificate = latest
-            if self._certificate_path:
-                await asyncio.to_thread(save_certificate, self._certificate_path, latest)
+        store = self._context.resources.certificate_store
+        if store and not await self._present_certificate(session):
+            reply = await session.call_replica(GET_CERTIFICATE, CertificateRead())
+            await store.keep_if_newer(reply.certificate)
 
     async def _present_certificate(self, session: Session) -> bool:
         """Return whether the ledger has stopped."""
-        if (held := self._certificate) is None:
+        store = self._context.resources.certificate_store
+        if not store or (held := store.certificate) is None:
             return False
         request = PresentRequest(Cosigned(held.finalization, held.cosignatures))
         with suppress(InvalidRequestError):  # The owner has replaced the keys that signed it.

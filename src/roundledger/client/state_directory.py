@@ -11,7 +11,6 @@ from pathlib import Path
 
 from roundledger.client.invitation import Invitation
 from roundledger.client.weights_files import format_directory_name
-from roundledger.protocol.certificates import Certificate, CertificateEvidence
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -29,7 +28,6 @@ FALLBACK_DIRECTORY_NAME = "roundledger-state"
 _KEY_FILE_KIND = "participant-key"
 _SUCCESSOR_KEY_FILE_KIND = "successor-key"
 _SUCCESSOR_FILE_KIND = "successor"
-_PROOF_FILE_KIND = "proof"
 
 
 class _SuccessorKey(Record, frozen=True):
@@ -117,19 +115,6 @@ def create_key(path: Path) -> SigningKey:
     seed = secrets.token_bytes(KEY_SEED_BYTES)
     write_record_file(path, _KEY_FILE_KIND, seed, is_secret=True)
     return SigningKey(seed)
-
-
-def read_certificate(path: Path) -> Certificate | None:
-    """Return None if the file is missing or damaged. The next final round replaces it."""
-    with suppress(RoundledgerError):
-        return read_record_file(path, _PROOF_FILE_KIND, tuple[CertificateEvidence])[0].certificate
-    return None
-
-
-def save_certificate(path: Path, certificate: Certificate) -> None:
-    """Write a proof file, as `verify` and `restore` read it."""
-    with suppress(RoundledgerError, OSError):  # The directory may be read-only or full.
-        write_record_file(path, _PROOF_FILE_KIND, (CertificateEvidence(certificate),))
 
 
 def save_successor(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
+from roundledger.client.certificate_store import CertificateStore
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
@@ -215,6 +216,7 @@ async def join_run(
                     watcher.check_requested.set()
             on_event(event)
 
+        resources.certificate_store = CertificateStore(key_path.with_suffix(".certificate"))
         files = WeightsFiles(FileDisk(state_directory), resources)
         await files.restore_stripes()
         async with transport, TaskScope() as scope:
