@@ -33,14 +33,20 @@ from roundledger.protocol.manifest import Run
 
 # Starting a worker costs about a second of CPU, which fewer participants do not repay.
 MIN_PARTICIPANTS_PER_PROCESS = 24
+# A lean participant's cost is mostly that of waking its process, which a busy process saves.
+LEAN_PARTICIPANTS_PER_REAL_ONE = 50
 
 
 class FleetError(RoundledgerError):
     """A worker process exited."""
 
 
-def choose_process_count(participant_count: int) -> int:
-    """Use up to three quarters of the cores, which leaves the rest to the nodes."""
+def choose_process_count(participant_count: int, lean_count: int = 0) -> int:
+    """Use up to three quarters of the cores, which leaves the rest to the nodes.
+
+    `lean_count` of the participants are lean.
+    """
+    participant_count += lean_count // LEAN_PARTICIPANTS_PER_REAL_ONE - lean_count
     core_count = count_usable_cores()
     return max(
         1, min(core_count - core_count // 4, participant_count // MIN_PARTICIPANTS_PER_PROCESS)

@@ -2,14 +2,11 @@
 
 import asyncio
 import socket
-import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from random import Random
-
-import uvloop
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
@@ -138,7 +135,3 @@ async def serve_fleet(
         while True:
             worker.report_completion()
             await worker.execute_command(await read_message(reader, WorkerCommand))
-
-
-if __name__ == "__main__":
-    uvloop.run(serve_fleet(int(sys.argv[1]), FleetWorker))

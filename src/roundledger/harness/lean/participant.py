@@ -33,7 +33,8 @@ from roundledger.training.program import Program
 from roundledger.training.weights import Weights
 
 # A poll ends this share of a round after the deadline, which reveals a silent replica.
-POLL_SLACK_ROUND_FRACTION = 1 / 4
+POLL_SLACK_ROUND_FRACTION = 3 / 4
+MIN_ACCEPTANCE_WAIT_ROUND_FRACTION = 1 / 4
 
 
 class _RealClientNeededError(Exception):
@@ -256,4 +257,6 @@ class LeanParticipant:
 
     def _choose_acceptance_wait_ms(self) -> int:
         remaining_ms = self._deadline_ms - get_monotonic_ms()
-        return min(MAX_WAIT_MS, max(remaining_ms, int(POLL_SLACK_ROUND_FRACTION * self._round_ms)))
+        return min(
+            MAX_WAIT_MS, max(remaining_ms, int(MIN_ACCEPTANCE_WAIT_ROUND_FRACTION * self._round_ms))
+        )

@@ -216,11 +216,12 @@ class _LoadTest:
         plan, logs_path = self._plan, self._directory.logs_path
         indexes = [index for _, group_indexes in plan.list_groups() for index in group_indexes]
         event_names = frozenset({FakeCreated.__name__, WeightsLoaded.__name__})
+        lean_count = sum(map(plan.scenario.count_lean_clients, plan.scenario.participants))
         fleet = Fleet(
             self._run,
             plan.node_urls,
             logs_path,
-            process_count=choose_process_count(len(indexes)),
+            process_count=choose_process_count(len(indexes), lean_count),
             on_event=self._record_event,
             settings=FleetSettings(event_names=event_names),
             worker_command=[participant_process.__name__, str(self._history)],
