@@ -8,6 +8,10 @@ import pytest
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.store import backups
+from roundledger.server.aggregator.store.catalog import (
+    INCOMPLETE_STATES,
+    RoundState,
+)
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
@@ -199,5 +203,5 @@ async def test_the_repair_of_many_lost_rounds_does_not_fill_the_disk(fake_indexe
     await asyncio.sleep(200)
     assert "disk_space" not in cluster.list_problems(0)
     assert not cluster.count_local_rounds(0)
-    assert store.incomplete_rounds == store.irreparable_rounds
-    assert bool(store.incomplete_rounds) == (len(fake_indexes) > 1)
+    assert not store.catalog.list_rounds(RoundState.INCOMPLETE)
+    assert bool(store.catalog.list_rounds(*INCOMPLETE_STATES)) == (len(fake_indexes) > 1)

@@ -158,7 +158,7 @@ def test_a_struck_update_on_an_irreproducible_base_does_not_stop_finality():
             cluster.start_node(name)
         async with asyncio.timeout(90):
             await wait_for_completion(cluster)
-        assert cluster.nodes["aggregator-0"].members[0].store.irreproducible_digests
+        assert cluster.nodes["aggregator-0"].members[0].store.catalog.irreproducible_digests
 
     cluster.loop.run(run_scenario())
 
@@ -197,7 +197,7 @@ def test_a_false_struck_header_is_irreproducible_only_if_its_update_is(forgery_t
         member = cluster.nodes["aggregator-0"].members[0]
         assert not member.count_incomplete_rounds()
         if forgery_type is RandomizeUpdate:
-            assert header.update_digest in member.store.irreproducible_digests
+            assert header.update_digest in member.store.catalog.irreproducible_digests
         else:
             await member.store.read_struck(2, header.update_digest)
 

@@ -10,6 +10,9 @@ from roundledger.protocol.api.reads import GET_CERTIFICATE
 from roundledger.protocol.history import Variation
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, Exclusion
+from roundledger.server.aggregator.store.catalog import (
+    RoundState,
+)
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
@@ -248,4 +251,4 @@ async def test_a_new_archive_has_lost_no_round_that_an_earlier_release_pruned():
     for node_index, node in cluster.nodes.items():
         assert cluster.get_metric(node_index, "archive_lost_objects_total") == 0
         assert await node.members[0].store.archive.find_index(1) == index
-        assert 1 not in node.members[0].store.unarchived_rounds
+        assert node.members[0].store.catalog.get_state(1) is not RoundState.UNARCHIVED

@@ -30,7 +30,7 @@ async def test_newly_found_losses_do_not_starve_a_round_that_is_reexecuted():
     for round_number in range(2, ROUND_COUNT + 1):
         store.record_damage(round_number)
     await asyncio.sleep(2)
-    assert 1 not in store.incomplete_rounds
+    assert not store.catalog.is_incomplete(1)
 
 
 @run_simulated

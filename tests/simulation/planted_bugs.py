@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from roundledger.consensus.membership import NO_QUORUM
 from roundledger.ledger.admission import Admission
 from roundledger.ledger.audits.version1 import selection
+from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from tests.simulation.patching import replace_attribute
 
 
@@ -207,7 +208,9 @@ def forget_late_headers(*_):
 @register_bug("repair", "server.aggregator.repair.final_rounds:HistoryKeeper._complete_round")
 def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *arguments):
     is_local = round_number in keeper._store.rounds.list_rounds()
-    return complete_round(keeper, round_number, *arguments) if is_local else asyncio.sleep(0)
+    if is_local:
+        return complete_round(keeper, round_number, *arguments)
+    return asyncio.sleep(0, FinalIndex(None, Location.ARCHIVED))
 
 
 @register_bug("P1", "server.aggregator.repair.pruner:Pruner.__init__")

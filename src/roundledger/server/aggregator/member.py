@@ -39,6 +39,10 @@ from roundledger.server.aggregator.serve.downloads import DownloadHandler
 from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
 from roundledger.server.aggregator.store.archive import ArchiveClient
+from roundledger.server.aggregator.store.catalog import (
+    RoundState,
+    RoundTask,
+)
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.recovery_archive import RecoveryObjects
 from roundledger.server.aggregator.store.space import DiskSpace
@@ -219,7 +223,7 @@ class GroupMember:
 
     def request_repair(self, round_number: int) -> bool:
         """Give priority to a round whose read has failed. Return whether its repair advances."""
-        if round_number not in self.store.incomplete_rounds:
+        if not self.store.catalog.is_incomplete(round_number):
             return False
         self._keeper.requested_rounds.add(round_number)
         return self._lost_rounds.is_advancing(round_number)
@@ -231,14 +235,15 @@ class GroupMember:
         would then stop the run.
         """
         store, state = self.store, self.store.ledger.state
-        unlisted_count = max(0, state.final_round - self._keeper.listed_round)
-        numbers = (store.incomplete_rounds - store.sum_only_rounds) | store.rounds_with_lost_parts
+        unlisted_count = max(0, state.final_round - store.catalog.listed_round)
+        numbers = set(store.catalog.list_rounds(RoundState.INCOMPLETE, RoundState.IRREPARABLE))
         numbers.update(
+            store.catalog.get_task_rounds(RoundTask.RECOMPUTE_PARTS),
             (item.round_number for item in self._removed_data.list_unkept_readers()),
             (
                 number
                 for number in store.rounds.list_rounds()
-                if number <= self._keeper.listed_round
+                if number <= store.catalog.listed_round
             ),
             (
                 number
@@ -271,8 +276,8 @@ class GroupMember:
             "pending_updates": len(self.pending.updates),
             "relay_queue_updates": self.replicator.relay.count_queued(),
             "incomplete_final_rounds": self.count_incomplete_rounds(),
-            "irreproducible_objects": len(self.store.irreproducible_digests),
-            "unarchived_final_rounds": len(self.store.unarchived_rounds),
+            "irreproducible_objects": len(self.store.catalog.irreproducible_digests),
+            "unarchived_final_rounds": self.store.catalog.count_rounds(RoundState.UNARCHIVED),
             "evicted_backups_total": self.store.backups.evicted_count,
             "damaged_files_total": self.store.damage_count,
             "wrong_values_total": self.store.wrong_value_count,

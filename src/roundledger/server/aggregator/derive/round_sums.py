@@ -68,7 +68,7 @@ class RoundSums:
             ) and store.holds_updates(round_):
                 digests = await store.list_update_digests(commit)
                 return await self._create_running_sum(round_, stored).correct(digests)
-        if number in store.incomplete_rounds and (backup := await store.backups.find_sum(commit)):
+        if store.catalog.is_incomplete(number) and (backup := await store.backups.find_sum(commit)):
             return backup
         if index := await store.find_sum_index(commit):
             return await store.read_sum(index)

@@ -44,12 +44,12 @@ class StateTransfer:
         self._local_round = 0
 
     def record_progress(self) -> None:
-        self._stall_start_ms, self._store.awaited_round = None, 0
+        self._stall_start_ms, self._store.catalog.awaited_round = None, 0
 
     async def wait_for_repair(self, round_number: int) -> None:
         """Pause a replay that lacks updates, and have it attempted again."""
         store = self._store
-        self._local_round, store.awaited_round = 0, round_number
+        self._local_round, store.catalog.awaited_round = 0, round_number
         if self._stall_start_ms is None:
             self._stall_start_ms = get_monotonic_ms()
         await store.changes.wait_for_next_change(store.stripe.settings.retry_interval_ms)
@@ -114,7 +114,7 @@ class StateTransfer:
             raise
         self._copy_duration_ms = get_monotonic_ms() - start_ms
         self._is_replaying_run = False
-        store.record_gap(number)
+        store.catalog.record_gap(number)
         return HeldState(commit, state)
 
     async def copy_final_state(self, min_round: int) -> HeldState:

@@ -21,6 +21,9 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.results import fetch_delta, fetch_struck
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
+from roundledger.server.aggregator.store.catalog import (
+    RoundTask,
+)
 from roundledger.server.aggregator.store.records import parse_record
 from roundledger.server.aggregator.store.states import HeldState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -72,7 +75,7 @@ class AbandonedCommitRepairer:
         self._latest: HeldState | None = None
 
     async def reconcile(self) -> None:
-        numbers = sorted(self._store.rounds_with_lost_parts)
+        numbers = sorted(self._store.catalog.get_task_rounds(RoundTask.RECOMPUTE_PARTS))
         if not numbers:
             self._latest = None
         # A re-execution needs the weights of the round before.
@@ -88,7 +91,7 @@ class AbandonedCommitRepairer:
                 await self._repair_struck(item)
             for commit in self._ledger.list_abandoned_commits(number):
                 await self._repair_delta(commit)
-            self._store.rounds_with_lost_parts.discard(number)
+            self._store.catalog.finish_task(number, RoundTask.RECOMPUTE_PARTS)
 
     async def _fetch_round(self, number: int) -> _RoundRecords:
         request = RoundRead(RoundNumber(number), min_log_index=self._ledger.state.log_index)
@@ -96,13 +99,12 @@ class AbandonedCommitRepairer:
 
     def _abandon_part(self, round_number: int, digest: Digest) -> None:
         logger.error("nothing reproduces lost object %s of round %d", digest.hex(), round_number)
-        self._store.irreproducible_digests.add(digest)
-        self._store.changes.notify()
+        self._store.catalog.abandon_part(digest)
 
     async def _repair_struck(self, item: StruckContribution) -> None:
         store, header = self._store, item.header
         number, digest = header.body.slot.round_number, header.body.update_digest
-        if digest in store.irreproducible_digests:
+        if digest in store.catalog.irreproducible_digests:
             return
         with suppress(DamagedRecordError):
             await store.read_struck(number, digest)
@@ -130,7 +132,7 @@ class AbandonedCommitRepairer:
     async def _repair_delta(self, commit: CommittedRound) -> None:
         store, number = self._store, commit.round_number
         digest = commit.results[store.stripe.index].delta
-        if digest in store.irreproducible_digests:
+        if digest in store.catalog.irreproducible_digests:
             return
         with suppress(DamagedRecordError):
             await store.read_delta(number, digest)
@@ -176,7 +178,7 @@ class AbandonedCommitRepairer:
         ]
         kept_hosts = await self._list_kept_hosts(commit, reply)
         is_complete = len(kept_hosts) + len(struck_digests) == commit.contribution_count
-        if not (is_complete and store.irreproducible_digests.isdisjoint(struck_digests)):
+        if not (is_complete and store.catalog.irreproducible_digests.isdisjoint(struck_digests)):
             raise _IrreproducibleError
         stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
         for digest in struck_digests:

@@ -22,6 +22,11 @@ from roundledger.server.aggregator.store.archived_rounds import (
     build_result_objects,
     format_block_name,
 )
+from roundledger.server.aggregator.store.catalog import (
+    RoundEvent,
+    RoundState,
+    RoundTask,
+)
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -48,7 +53,7 @@ class ArchiveScrubber:
         while True:
             await asyncio.sleep(self._store.stripe.settings.scrub_interval_ms / 1000)
             for round_number in iterate_complete_rounds(self._store, self._random):
-                if round_number not in self._store.unarchived_rounds:
+                if self._store.catalog.get_state(round_number) is RoundState.SETTLED:
                     with suppress(*RECOVERABLE_ERRORS):
                         await self._scrub_round(round_number)
 
@@ -64,8 +69,7 @@ class ArchiveScrubber:
                 await restore_parity(store, self._peers, number)
         if index.location is Location.PRUNED and not await self._archive.find_index(number):
             # This proves no loss: release 0.2.0 may have pruned the round without an archive.
-            store.unarchived_rounds.add(number)
-            store.changes.notify()
+            store.catalog.apply_event(number, RoundEvent.UPLOAD_NEEDED)
             return
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         for block_index, digest in enumerate(index.block_digests):
@@ -78,8 +82,7 @@ class ArchiveScrubber:
         for name, data in build_result_objects(index, result).items():
             digest = (await summarize_object(data)).digest
             if await self._is_lost(index, name, digest, len(data)):
-                store.unarchived_rounds.add(number)
-                store.changes.notify()
+                store.catalog.apply_event(number, RoundEvent.UPLOAD_NEEDED)
         if await store.history.find_parity(number):
             self._first_parity_round = min(self._first_parity_round, number)
         elif index.location is Location.ARCHIVED and total_bytes and self._may_add_parity(number):
@@ -99,7 +102,7 @@ class ArchiveScrubber:
                     if self._draws_download(block.byte_count):
                         await remote.verify_block(receipt, block_index)
                 return
-        remote.request_copy(commit.round_number)
+        store.catalog.request_task(commit.round_number, RoundTask.UPLOAD_BACKUP)
 
     def _draws_download(self, byte_count: int) -> bool:
         return self._random.randrange(byte_count) < MEAN_DOWNLOAD_BYTES

@@ -33,6 +33,10 @@ from roundledger.server.aggregator.store.archived_rounds import (
     format_delta_name,
     format_struck_name,
 )
+from roundledger.server.aggregator.store.catalog import (
+    RoundEvent,
+    RoundState,
+)
 from roundledger.server.aggregator.store.durability import (
     TICK_MS,
     Durability,
@@ -163,8 +167,11 @@ class Archiver:
         ]
         await self._early_retries.attempt_all(parts, copy_part)
 
+    def _is_due(self, number: int) -> bool:
+        return self._store.catalog.get_state(number) is RoundState.UNARCHIVED
+
     def _list_due_rounds(self) -> list[int]:
-        return sorted(self._store.unarchived_rounds - self._store.incomplete_rounds)
+        return sorted(self._store.catalog.list_rounds(RoundState.UNARCHIVED))
 
     async def _upload_rounds(self) -> None:
         numbers = [number for number in self._list_due_rounds() if not self._peers.get_rank(number)]
@@ -184,9 +191,9 @@ class Archiver:
     async def _extend_copy(self, number: int) -> bool:
         """Return whether the archive has the whole round."""
         store, copy = self._store, self._copies.get(number)
-        if not ((copy and copy.archived_index) or number in store.incomplete_rounds):
+        if self._is_due(number) and not (copy and copy.archived_index):
             async with store.history.lock_round(number):
-                if number in store.unarchived_rounds:
+                if self._is_due(number):
                     index = await store.history.read_index(number)
                     if copy is None or copy.index != index:
                         copy = _RoundCopy(index, get_monotonic_ms())
@@ -283,7 +290,7 @@ class Archiver:
                     return None
                 if not await self._may_upload(copy, name, info):
                     # The local copy stays until repair, the pruner or a restart makes it due.
-                    self._store.unarchived_rounds.discard(number)
+                    self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
                     return None
                 info, copy.has_uploaded = (
                     await archive.client.upload_object(key, data, summary),
@@ -343,4 +350,4 @@ class Archiver:
                 await history.delete_other_copies(copy.archived_index)
                 await history.write_result(copy.archived_index, result)
         await history.delete_other_copies(copy.archived_index)
-        self._store.unarchived_rounds.discard(number)
+        self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)

@@ -11,6 +11,9 @@ from roundledger.concurrency import TaskScope
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.repair.backups import open_backup_content
 from roundledger.server.aggregator.store.archive import ObjectInfo
+from roundledger.server.aggregator.store.catalog import (
+    RoundTask,
+)
 from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -28,7 +31,9 @@ class BackupUploader:
 
     async def run(self) -> None:
         async def upload_requested_rounds() -> None:
-            numbers = sorted(self._remote.requested_rounds - self._uploaded_rounds)
+            numbers = sorted(
+                self._store.catalog.get_task_rounds(RoundTask.UPLOAD_BACKUP) - self._uploaded_rounds
+            )
             await self._retries.attempt_all(numbers, partial(self._upload_round, scope))
 
         retry_ms = self._store.stripe.settings.retry_interval_ms
@@ -39,7 +44,7 @@ class BackupUploader:
         store, remote = self._store, self._remote
         index = await store.history.read_index(number)
         if await remote.find_receipt(commit := index.commit):
-            remote.requested_rounds.discard(number)
+            store.catalog.finish_task(number, RoundTask.UPLOAD_BACKUP)
             return
         await self._pacer.wait_for_distribution()
         if await store.backups.find_sum(commit) is not None:
@@ -52,7 +57,7 @@ class BackupUploader:
     async def _confirm_round(self, commit: StripeCommit, blocks: Sequence[ObjectInfo]) -> None:
         try:
             await self._remote.write_receipt(commit, blocks)
-            self._remote.requested_rounds.discard(commit.round_number)
+            self._store.catalog.finish_task(commit.round_number, RoundTask.UPLOAD_BACKUP)
         except RECOVERABLE_ERRORS as error:
             self._retries.record_failure(commit.round_number, error)
         self._uploaded_rounds.discard(commit.round_number)

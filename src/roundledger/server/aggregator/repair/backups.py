@@ -26,6 +26,11 @@ from roundledger.server.aggregator.store.archived_rounds import (
     format_block_name,
 )
 from roundledger.server.aggregator.store.backups import RangeReader
+from roundledger.server.aggregator.store.catalog import (
+    RoundEvent,
+    RoundState,
+    RoundTask,
+)
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
     SUM_LOCATIONS,
@@ -47,7 +52,7 @@ async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) 
     if not needs_backup(store, commit):
         return
     if store.remote_backups and not peers.get_rank(commit.round_number):
-        store.remote_backups.request_copy(commit.round_number)
+        store.catalog.request_task(commit.round_number, RoundTask.UPLOAD_BACKUP)
     if await store.backups.has_backup(commit):
         return
     try:
@@ -84,13 +89,14 @@ async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex
 
 async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> bool:
     """Return whether this disk has, or could copy, an intact backup of an irreparable round."""
-    if commit.round_number in store.sum_only_rounds:  # The scrubber verifies it from then on.
+    if store.catalog.get_state(commit.round_number) is RoundState.SUM_ONLY:
+        # The scrubber verifies it from then on.
         is_held = await store.backups.has_backup(commit)
     else:
         is_held = await store.backups.find_sum(commit) is not None
     if is_held:
         return True
-    store.sum_only_rounds.discard(commit.round_number)
+    store.catalog.apply_event(commit.round_number, RoundEvent.SUM_LOST)
     if not needs_backup(store, commit):
         return False
     try:
@@ -138,7 +144,7 @@ async def has_second_copy(store: StripeStore, commit: StripeCommit) -> bool:
             return True
         except (DamagedRecordError, VerificationError):
             await remote.delete_receipt(commit)
-    remote.request_copy(commit.round_number)
+    store.catalog.request_task(commit.round_number, RoundTask.UPLOAD_BACKUP)
     return False
 
 
@@ -191,7 +197,7 @@ async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
         files = store.backups.kept_update_files
         async with aclosing(files.iterate_rounds(store.ledger.state.final_round)) as numbers:
             async for number in numbers:
-                if number not in store.incomplete_rounds:
+                if not store.catalog.is_incomplete(number):
                     return True
     return False
 
@@ -206,8 +212,8 @@ async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int)
     has_backup = await store.backups.has_backup(commit)
     if has_backup and await store.backups.find_sum(commit):
         return byte_count
-    store.sum_only_rounds.discard(round_number)
-    if round_number in store.irreparable_rounds:  # Its repair calls `ensure_backup`.
+    store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
+    if store.catalog.is_irreparable(round_number):  # Its repair calls `ensure_backup`.
         return byte_count
     if not (has_backup or await _may_restore(store, commit)):
         return 0

@@ -191,7 +191,7 @@ class _Compaction:
         if self._store.archive and self._store.ledger.state.removal:
             await self._read_kept_updates(indexes, payloads)
         # Re-execution comes first, because it checks each update and convicts a fake's executor.
-        if self._commit.round_number in self._store.irreparable_rounds:
+        if self._store.catalog.is_irreparable(self._commit.round_number):
             await self._read_backup(indexes, payloads)
         if outage and len(payloads) < len(indexes):
             if isinstance(outage, BackoffError):

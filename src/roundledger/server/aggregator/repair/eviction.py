@@ -126,7 +126,7 @@ class BackupEvictor:
 
     async def _may_evict(self, candidate: _Candidate) -> bool:
         store, number = self._store, candidate.round_number
-        if number in store.incomplete_rounds:
+        if store.catalog.is_incomplete(number):
             return False
         index = await store.history.read_index(number)
         if candidate.is_backup and not await has_second_copy(store, index.commit):
@@ -134,4 +134,4 @@ class BackupEvictor:
         if not await has_intact_blocks(store, index):
             store.record_damage(number)
             return False
-        return number not in store.incomplete_rounds  # Another read may have found a loss.
+        return not store.catalog.is_incomplete(number)  # Another read may have found a loss.

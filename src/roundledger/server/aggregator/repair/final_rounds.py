@@ -1,7 +1,7 @@
 """Gives every final round its permanent files, from this disk, the group or the archive.
 
 A round that has just become final, one that a wiped disk lacks and one that a scrubber found
-damaged are all members of `StripeStore.incomplete_rounds`, and are completed in the same way. A
+damaged are all incomplete in the `RoundCatalog`, and are completed in the same way. A
 round of which the archive has lost a block thus returns to the disk, and is archived again.
 """
 
@@ -30,6 +30,11 @@ from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
 from roundledger.server.aggregator.repair.results import collect_result
+from roundledger.server.aggregator.store.catalog import (
+    INCOMPLETE_STATES,
+    RoundEvent,
+    RoundTask,
+)
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
     LOCAL_LOCATIONS,
@@ -78,8 +83,6 @@ class HistoryKeeper:
             for index in range(MAX_CONCURRENT_ROUNDS)
         ]
         self._batch_size = 1
-        # Every later final round has yet to be added to `incomplete_rounds`.
-        self.listed_round = 0
         self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         # By round number.
         self.failures = self._retries.failures
@@ -97,6 +100,7 @@ class HistoryKeeper:
         for name in self._temporary_names:
             await asyncio.to_thread(store.disk.delete_file, name)
         names: set[str] = set()
+        events = {}
         final_round = store.ledger.require_final_round()
         for number in range(1, final_round + 1):
             if number == 1 or number % ROUNDS_PER_DIRECTORY == 0:
@@ -104,10 +108,10 @@ class HistoryKeeper:
             is_local = any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS)
             has_result = history.format_name(number, RESULT_SUFFIX) in names
             if not (has_result and (is_local or await self._needs_no_file(number, names))):
-                store.incomplete_rounds.add(number)
+                events[number] = RoundEvent.FILES_MISSING
             elif is_local and store.archive:
-                store.unarchived_rounds.add(number)
-        self.listed_round = final_round
+                events[number] = RoundEvent.UPLOAD_NEEDED
+        store.catalog.load_rounds(final_round, events)
 
     async def _needs_no_file(self, round_number: int, names: set[str]) -> bool:
         """Return whether the round's content is archived or pruned, rather than missing."""
@@ -141,11 +145,10 @@ class HistoryKeeper:
     def _select_batch(self) -> list[int]:
         """Prefer the rounds that a replay needs, then re-executed, read, new and failed ones."""
         store, final_round = self._store, self._store.ledger.require_final_round()
-        store.incomplete_rounds.update(
-            range(self.listed_round + 1, final_round + 1),
-            (number for number in store.rounds.list_rounds() if number <= final_round),
-        )
-        self.listed_round = final_round
+        store.catalog.add_final_rounds(final_round)
+        for number in store.rounds.list_rounds():
+            if number <= final_round:
+                store.catalog.apply_event(number, RoundEvent.FILES_MISSING)
         derived_round = self._get_derived_round()
         local_rounds = set(store.rounds.list_rounds())
 
@@ -163,7 +166,7 @@ class HistoryKeeper:
             is_deferred = is_derived and not (is_urgent or is_requested or number in local_rounds)
             return not is_urgent, attempt_ms, is_derived, is_deferred, abs(number - derived_round)
 
-        due_rounds = filter(self._retries.is_due, store.incomplete_rounds)
+        due_rounds = filter(self._retries.is_due, store.catalog.list_rounds(*INCOMPLETE_STATES))
         return nsmallest(self._batch_size, due_rounds, key=rank_round)
 
     def _lacks_attempts(self, round_number: int) -> bool:
@@ -180,15 +183,15 @@ class HistoryKeeper:
         self._object_counts[round_number] = len(store.rounds.list_digests(round_number))
         try:
             async with store.history.lock_round(round_number):
-                await self._complete_round(round_number, temporary_name)
+                index = await self._complete_round(round_number, temporary_name)
         except RECOVERABLE_ERRORS as error:
             store.ledger.forget_round(round_number)
             if not isinstance(error, LostUpdatesError):
-                store.sum_only_rounds.discard(round_number)
+                store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
             elif self._lacks_attempts(round_number):
                 self.progress_ms = get_monotonic_ms()
             # Such a round only awaits the return of an old disk.
-            is_irreparable = round_number in store.irreparable_rounds
+            is_irreparable = store.catalog.is_irreparable(round_number)
             min_delay_ms = store.stripe.settings.scrub_interval_ms if is_irreparable else 0
             self._retries.record_failure(round_number, error, min_delay_ms)
             if not is_derived:
@@ -199,19 +202,25 @@ class HistoryKeeper:
                 self.progress_ms = get_monotonic_ms()
             self.requested_rounds.discard(round_number)
             del self._object_counts[round_number]
-            store.incomplete_rounds.discard(round_number)
-            store.irreparable_rounds.discard(round_number)
-            store.sum_only_rounds.discard(round_number)
+            self._record_completion(round_number, index)
         store.changes.notify()
 
-    async def _complete_round(self, round_number: int, temporary_name: str) -> None:
+    def _record_completion(self, round_number: int, index: FinalIndex) -> None:
+        store, retention_rounds = self._store, self._store.stripe.settings.retention_rounds
+        store.catalog.apply_event(round_number, RoundEvent.FILES_COMPLETED)
+        if store.archive and index.location in LOCAL_LOCATIONS:
+            store.catalog.apply_event(round_number, RoundEvent.UPLOAD_NEEDED)
+        if retention_rounds and round_number <= store.catalog.listed_round - retention_rounds:
+            store.catalog.request_task(round_number, RoundTask.PRUNE)
+
+    async def _complete_round(self, round_number: int, temporary_name: str) -> FinalIndex:
         """Write the result file, then move the updates into position, then delete their sources."""
         store, history = self._store, self._store.history
         commit = store.stripe.extract_commit(await store.ledger.fetch_commit(round_number))
         if stored := await history.find_index(round_number):
             self._guard.require_agreement(stored.commit, commit, "this disk")
         result = await collect_result(store, self._peers, commit)
-        if stored and stored.commit == commit and round_number in store.irreparable_rounds:
+        if stored and stored.commit == commit and store.catalog.is_irreparable(round_number):
             await self._repair_result(stored, result)
         if reusable := await self._find_reusable_extents(round_number):
             index = FinalIndex(commit, Location.UPLOADS, tuple(extent for _, extent in reusable))
@@ -232,12 +241,7 @@ class HistoryKeeper:
             await history.write_result(index, result)
             await store.rounds.retire(round_number)
         await history.delete_other_copies(index)
-        if store.archive and index.location in LOCAL_LOCATIONS:
-            store.unarchived_rounds.add(round_number)
-        retention_rounds = store.stripe.settings.retention_rounds
-        final_round = store.ledger.require_final_round()
-        if retention_rounds and round_number <= final_round - retention_rounds:
-            store.pruning_candidates.add(round_number)
+        return index
 
     async def _repair_result(self, index: FinalIndex, result: RoundResult) -> None:
         """Lost updates must not keep a round's deltas and struck updates damaged."""
@@ -307,7 +311,7 @@ class HistoryKeeper:
             locations = {(pruned or stored).location}
         if locations == {Location.PRUNED}:
             is_certain = stored or len(known) == len(peers.peer_names)
-            is_unneeded = number != store.awaited_round
+            is_unneeded = number != store.catalog.awaited_round
             may_prune = is_unneeded and (is_certain or store.stripe.settings.retention_rounds)
             return FinalIndex(commit, Location.PRUNED) if may_prune else None
         if stored or not store.archive:
@@ -321,7 +325,7 @@ class HistoryKeeper:
             if index and index.commit == commit and index.location in ARCHIVED_LOCATIONS:
                 return index
         # No member will archive such a round again, so no better index can appear.
-        is_lost = number in store.irreparable_rounds and store.backups.uses_sum(commit)
+        is_lost = store.catalog.is_irreparable(number) and store.backups.uses_sum(commit)
         return archived[0] if archived and is_lost else None
 
     async def _fetch_peer_indexes(self, commit: StripeCommit) -> list[FinalIndex]:

@@ -8,6 +8,9 @@ from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.store.catalog import (
+    RoundState,
+)
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -77,10 +80,10 @@ class FinalStateRepairer:
         store, numbers = self._store, self._list_unchecked_rounds()
         first_round, damage_count = self._states.get_final_snapshot_round() + 1, store.damage_count
         # Only the keeper can tell where the content of an incomplete round is.
-        if any(number in numbers for number in store.incomplete_rounds - store.irreparable_rounds):
+        if any(number in numbers for number in store.catalog.list_rounds(RoundState.INCOMPLETE)):
             return 0
         for number in filter(self._states.needs_updates, reversed(numbers)):
-            if number in store.irreparable_rounds:
+            if store.catalog.is_irreparable(number):
                 return number
             if (index := await store.history.find_index(number)) is None:
                 return 0

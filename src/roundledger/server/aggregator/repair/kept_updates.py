@@ -12,6 +12,10 @@ from roundledger.server.aggregator.repair.backups import count_spare_bytes, has_
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.parities import fetch_copy
 from roundledger.server.aggregator.repair.scrubber import wait_for_rate_limit
+from roundledger.server.aggregator.store.catalog import (
+    INCOMPLETE_STATES,
+    RoundState,
+)
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -43,7 +47,7 @@ class RemovedDataKeeper:
         removal = self._store.ledger.state.removal
         if not (self._store.archive and removal) or removal is self._completed_removal:
             return []
-        sum_only_rounds = self._store.sum_only_rounds
+        sum_only_rounds = set(self._store.catalog.list_rounds(RoundState.SUM_ONLY))
         omitted = set() if self._has_room() else self._omitted
         return [
             item
@@ -56,7 +60,12 @@ class RemovedDataKeeper:
         store = self._store
         while (removal := store.ledger.state.removal) and removal is not self._completed_removal:
             # A new member needs its space for the backups first.
-            if store.incomplete_rounds <= self._keeper.failures.keys():
+            if all(
+                map(
+                    self._keeper.failures.__contains__,
+                    store.catalog.list_rounds(*INCOMPLETE_STATES),
+                )
+            ):
                 await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
             if self._kept.issuperset(removal.readers):
                 self._completed_removal = removal
@@ -119,7 +128,7 @@ class RemovedDataKeeper:
             try:
                 payload = copied or await store.read_updates(commit, start, start + size)
             except DamagedRecordError:
-                if number not in store.sum_only_rounds:
+                if store.catalog.get_state(number) is not RoundState.SUM_ONLY:
                     raise
                 is_lost = True
             else:

@@ -15,6 +15,9 @@ from roundledger.server.aggregator.repair.compaction import LostUpdatesError, co
 from roundledger.server.aggregator.repair.final_rounds import MIN_ATTEMPT_COUNT, HistoryKeeper
 from roundledger.server.aggregator.repair.pruned_sums import find_sum
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
+from roundledger.server.aggregator.store.catalog import (
+    RoundEvent,
+)
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -125,7 +128,7 @@ class LostRoundRepairer:
                 with suppress(*RECOVERABLE_ERRORS):  # The keeper's next failure repeats this.
                     has_backup = await ensure_backup(store, self._peers, commit)
                     if has_backup and is_archived and store.backups.uses_sum(commit):
-                        store.sum_only_rounds |= store.irreparable_rounds & {number}
+                        store.catalog.apply_event(number, RoundEvent.SUM_VERIFIED)
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:
         store, error = self._store, failure.error
@@ -168,9 +171,9 @@ class LostRoundRepairer:
             return
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
             return  # With the restored updates, the keeper may derive the fake from the parity.
-        if number in store.irreparable_rounds:  # The keeper has tried the backup too.
+        if store.catalog.is_irreparable(number):  # The keeper has tried the backup too.
             await self._settle_irreparable_round(commit)
-        store.irreparable_rounds.add(number)
+        store.catalog.apply_event(number, RoundEvent.UPDATES_LOST)
         slot = missing[0].body.slot
         reason = "is false" if self._restorer.is_final_fake(slot) else "read removed data"
         message = (

@@ -76,7 +76,7 @@ class OpenRoundRepairer:
         commits = filter(None, (round_.commit, *store.ledger.list_abandoned_commits(number)))
         digests = {commit.results[store.stripe.index].delta for commit in commits}
         digests.update(item.header.update_digest for item in round_.struck.values())
-        digests -= store.irreproducible_digests
+        digests -= store.catalog.irreproducible_digests
         if round_.phase is not Phase.ABANDONED and not store.holds_updates(round_):
             digests.update(item.header.update_digest for item in round_.contributions.values())
         return (
@@ -138,7 +138,10 @@ class OpenRoundRepairer:
         for commit in filter(None, (round_.commit, *store.ledger.list_abandoned_commits(number))):
             digest = commit.results[store.stripe.index].delta
             try:
-                if commit.commit_index <= log_index and digest not in store.irreproducible_digests:
+                if (
+                    commit.commit_index <= log_index
+                    and digest not in store.catalog.irreproducible_digests
+                ):
                     await self._copy_delta(number, digest, self._peers.fetch_object)
             except RequestError as error:
                 self._record_uncopied_round(number)
@@ -188,7 +191,7 @@ class OpenRoundRepairer:
         return [
             (item.signed_header, item.finding)
             for item in round_.struck.values()
-            if item.header.update_digest not in self._store.irreproducible_digests
+            if item.header.update_digest not in self._store.catalog.irreproducible_digests
             and (includes_unreachable or item.header.update_digest not in self._unreachable_digests)
             and not self._store.rounds.holds(round_.round_number, item.header.update_digest)
         ]
@@ -200,10 +203,10 @@ class OpenRoundRepairer:
                 await store.store_updates([await fetch_struck(store, self._peers, header)])
                 continue
             except NotFoundError:
-                missing_digests = store.irreproducible_digests
+                is_unreachable = False
             except RequestError as error:
-                missing_digests = self._unreachable_digests
-                if header.body.update_digest in missing_digests:
+                is_unreachable = True
+                if header.body.update_digest in self._unreachable_digests:
                     outage = error
                     continue
             is_lost = await self._restorer.copy_batch(round_.round_number, [header])
@@ -213,8 +216,11 @@ class OpenRoundRepairer:
                 weights = self._require_base_weights(header)
                 if await self._restorer.reexecute_struck(header, finding, weights):
                     continue
-            missing_digests.add(header.body.update_digest)
-            store.changes.notify()
+            if is_unreachable:
+                self._unreachable_digests.add(header.body.update_digest)
+                store.changes.notify()
+            else:
+                store.catalog.abandon_part(header.body.update_digest)
         if outage:
             raise outage
 
@@ -235,10 +241,10 @@ class OpenRoundRepairer:
         for abandoned in self._store.ledger.list_abandoned_commits(number):
             digest = abandoned.results[stripe_index].delta
             try:
-                if digest not in self._store.irreproducible_digests:
+                if digest not in self._store.catalog.irreproducible_digests:
                     await self._copy_delta(number, digest, self._fetch_delta)
             except NotFoundError:
-                self._store.record_lost_part(number, digest)
+                self._store.catalog.record_lost_part(number, digest)
 
     async def _copy_delta(
         self, number: int, digest: Digest, fetch: Callable[[int, Digest], Awaitable[bytes]]

@@ -13,6 +13,10 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.store.catalog import (
+    RoundEvent,
+    RoundTask,
+)
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -31,14 +35,16 @@ class Pruner:
         """Examine each round once per process and repair, when it is complete and old enough."""
         store = self._store
         last_round = store.ledger.require_final_round() - self._retention_rounds
-        store.pruning_candidates.update(range(self._listed_round + 1, last_round + 1))
+        for number in range(self._listed_round + 1, last_round + 1):
+            store.catalog.request_task(number, RoundTask.PRUNE)
         self._listed_round = max(self._listed_round, last_round)
-        complete_rounds = sorted(store.pruning_candidates - store.incomplete_rounds)
+        numbers = sorted(store.catalog.get_task_rounds(RoundTask.PRUNE))
+        complete_rounds = [item for item in numbers if not store.catalog.is_incomplete(item)]
         await self._retries.attempt_all(complete_rounds, self._examine_round)
 
     async def _examine_round(self, number: int) -> None:
         store, history = self._store, self._store.history
-        if number in store.incomplete_rounds or self._is_held(number):
+        if store.catalog.is_incomplete(number) or self._is_held(number):
             return
         async with history.lock_round(number):
             index = await history.read_index(number)
@@ -46,7 +52,7 @@ class Pruner:
                 await history.delete_other_copies(index)
             elif await self._may_prune(index.commit) and not await self._prune_round(index):
                 return
-            store.pruning_candidates.remove(number)
+            store.catalog.finish_task(number, RoundTask.PRUNE)
 
     def _is_held(self, round_number: int) -> bool:
         """Re-execution reproduces no fake, no varying result and no update of removed data."""
@@ -80,15 +86,12 @@ class Pruner:
         summed = await self._store_sum(index)
         # `data remove` asks for the updates after its exclusion is logged. Either it finds them
         # withheld, or this barrier finds the exclusion.
-        store.pruning_round = number
-        try:
+        with store.catalog.withhold_updates(number):
             await store.ledger.synchronize()
             if is_pruned := not self._is_held(number):
                 await history.write_result(summed, result)
-        finally:
-            store.pruning_round = 0
         if is_pruned and store.archive:
-            store.unarchived_rounds.add(number)
+            store.catalog.apply_event(number, RoundEvent.UPLOAD_NEEDED)
         await history.delete_other_copies(summed if is_pruned else index)
         store.changes.notify()
         return is_pruned

@@ -51,12 +51,12 @@ async def collect_result(store: StripeStore, peers: PeerGroup, commit: StripeCom
         try:
             result.deltas[digest] = await obtain_delta(digest)
         except NotFoundError:
-            store.record_lost_part(number, digest)
+            store.catalog.record_lost_part(number, digest)
     for header in await store.ledger.fetch_struck_headers(number):
         try:
             result.struck[header.body.update_digest] = (await obtain_struck(header)).join_record()
         except NotFoundError:
-            store.record_lost_part(number, header.body.update_digest)
+            store.catalog.record_lost_part(number, header.body.update_digest)
     return result
 
 

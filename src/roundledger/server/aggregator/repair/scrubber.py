@@ -8,6 +8,9 @@ from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.store.catalog import (
+    RoundState,
+)
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -26,13 +29,13 @@ def iterate_complete_rounds(store: StripeStore, random: Random) -> Iterator[int]
     start = random.randrange(round_count + 1)
     for offset in range(round_count):
         number = (start + offset) % round_count + 1
-        if number not in store.incomplete_rounds and number not in store.rounds.list_rounds():
+        if not (store.catalog.is_incomplete(number) or number in store.rounds.list_rounds()):
             yield number
 
 
 def iterate_scrubbed_rounds(store: StripeStore, random: Random) -> Iterator[int]:
     """Yield the final rounds whose files stay on this disk."""
-    yield from sorted(store.sum_only_rounds)
+    yield from sorted(store.catalog.list_rounds(RoundState.SUM_ONLY))
     yield from iterate_complete_rounds(store, random)
 
 

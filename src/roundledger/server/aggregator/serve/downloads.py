@@ -14,6 +14,9 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
+from roundledger.server.aggregator.store.catalog import (
+    RoundState,
+)
 from roundledger.server.aggregator.store.records import parse_record
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -87,7 +90,7 @@ class DownloadHandler:
                 f"round {commit.round_number} is not final, so the request must name its commit "
                 f"with seal_index={commit.seal_index}"
             )
-        if commit.round_number == store.pruning_round:
+        if store.catalog.is_withheld(commit.round_number):
             raise UnavailableError(f"round {commit.round_number} is about to be pruned")
         total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
@@ -114,7 +117,7 @@ class DownloadHandler:
                 start, stop = resolve_range(request, MAX_INTEGER)
                 async with self._update_permits:
                     return await store.backups.read_range(commit, start, stop)
-            if number in store.incomplete_rounds:
+            if store.catalog.is_incomplete(number):
                 raise DamagedRecordError(f"round {number} awaits repair")
             raise NotFoundError(f"no sum has replaced the updates of round {number}")
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
@@ -139,12 +142,13 @@ class DownloadHandler:
     def _select_permits(self, round_number: int) -> asyncio.Semaphore:
         store = self._store
         is_final = round_number <= store.ledger.state.final_round
-        may_be_archived = store.archive and is_final and round_number not in store.unarchived_rounds
+        is_local = store.catalog.get_state(round_number) is RoundState.UNARCHIVED
+        may_be_archived = store.archive and is_final and not is_local
         return self._archive_permits if may_be_archived else self._update_permits
 
     async def _has_only_sum(self, commit: StripeCommit) -> bool:
         store, backups = self._store, self._store.backups
-        is_irreparable = commit.round_number in store.irreparable_rounds
+        is_irreparable = store.catalog.is_irreparable(commit.round_number)
         return is_irreparable and backups.uses_sum(commit) and await backups.has_backup(commit)
 
     def _is_ambiguous(self, request: UpdatesRead) -> bool:
@@ -166,7 +170,7 @@ class DownloadHandler:
             async with self._delta_permits:
                 return store.deltas.put(digest, await store.read_delta(commit.round_number, digest))
         except DamagedRecordError as error:
-            if digest not in store.irreproducible_digests:
+            if digest not in store.catalog.irreproducible_digests:
                 raise
             raise NotFoundError(f"nothing reproduces the lost delta {digest.hex()}") from error
 

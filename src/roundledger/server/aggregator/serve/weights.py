@@ -134,9 +134,8 @@ class WeightsBuilder:
         store, interval = self._store, self._store.stripe.weights_interval_rounds
         # The walk from the next stored weights needs these rounds' deltas.
         nearby_rounds = range(round_number - interval + 1, round_number + interval + 1)
-        if store.incomplete_rounds.isdisjoint(nearby_rounds) and store.space.has_room(
-            store.stripe.weights_bytes, SpaceUse.OPTIONAL
-        ):
+        is_complete = not any(map(store.catalog.is_incomplete, nearby_rounds))
+        if is_complete and store.space.has_room(store.stripe.weights_bytes, SpaceUse.OPTIONAL):
             commit = await store.load_commit(round_number)
             async with self._permits.history, self._permits.limit_duty_cycle():
                 values = await self._rebuild_weights(commit)

@@ -27,7 +27,6 @@ from roundledger.server.aggregator.store.durability import (
 )
 from roundledger.server.aggregator.store.verified import matches_digest
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
-from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.storage.disk import DamagedRecordError
 
 RECEIPT_NAME = "receipt"
@@ -49,20 +48,10 @@ def _describe_write(info: ObjectInfo) -> BlockWrite:
 
 
 class RemoteBackups:
-    def __init__(
-        self, client: ArchiveClient, run_id: Digest, stripe: Stripe, changes: ChangeSignal
-    ) -> None:
+    def __init__(self, client: ArchiveClient, run_id: Digest, stripe: Stripe) -> None:
         self._client = client
         self._prefix = f"{run_id.hex()}/{stripe.directory}"
         self._durability_ms = stripe.settings.archive_durability_ms
-        self._changes = changes
-        # The rounds that this member is to copy, unless the bucket has them.
-        self.requested_rounds: set[int] = set()
-
-    def request_copy(self, round_number: int) -> None:
-        if round_number not in self.requested_rounds:
-            self.requested_rounds.add(round_number)
-            self._changes.notify()
 
     async def find_receipt(self, commit: StripeCommit, pause_ms: int = 0) -> BackupReceipt | None:
         """Return the receipt if its writes are still there. `pause_ms` precedes each request."""

@@ -152,7 +152,7 @@ class StateStore:
 
     def can_rebuild(self, round_number: int) -> bool:
         """Return whether this disk alone suffices to rebuild the cached state of a round."""
-        return self.get_snapshot_round() >= min(self._store.last_gap_round, round_number)
+        return self.get_snapshot_round() >= min(self._store.catalog.last_gap_round, round_number)
 
     async def load_nearest(self, max_round: int) -> HeldState:
         """Return the latest state up to `max_round` that needs no replay."""
@@ -173,7 +173,7 @@ class StateStore:
         if key in self.list_snapshots():
             self._store.damage_count += 1
             await self._delete_snapshot(key)
-            self._store.record_gap(key.round_number)
+            self._store.catalog.record_gap(key.round_number)
         return None
 
     async def reconcile_snapshots(self) -> None:

@@ -15,6 +15,10 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
 from roundledger.server.aggregator.store.backups import BackupStore
+from roundledger.server.aggregator.store.catalog import (
+    RoundCatalog,
+    RoundEvent,
+)
 from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
@@ -56,6 +60,7 @@ class StripeStore:
         self.space = space
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = ChangeSignal()
+        self.catalog = RoundCatalog(self.changes.notify)
         min_recent_count = MIN_RECENT_BATCH_COUNT * stripe.batch_count
         self.rounds = RoundStore(
             disk,
@@ -70,31 +75,9 @@ class StripeStore:
         )
         self.backups = BackupStore(stripe, ledger, disk, self.history)
         self.remote_backups = (
-            RemoteBackups(backup_archive, ledger.state.run_id, stripe, self.changes)
-            if backup_archive
-            else None
+            RemoteBackups(backup_archive, ledger.state.run_id, stripe) if backup_archive else None
         )
         self.deltas: LruCache[Digest, Buffer] = LruCache(stripe.count_cacheable(stripe.delta_bytes))
-        # Final rounds whose files are missing or damaged.
-        self.incomplete_rounds: set[int] = set()
-        # The complete rounds whose copy in the archive has yet to prove durable.
-        self.unarchived_rounds: set[int] = set()
-        # The final rounds that the pruner has yet to examine, if there is one.
-        self.pruning_candidates: set[int] = set()
-        # The round whose updates a replay is waiting for, or 0. Repair restores it even if pruned.
-        self.awaited_round = 0
-        # A state is rebuildable from this disk only through a snapshot of at least this round.
-        self.last_gap_round = 0
-        # Rounds that lack an abandoned delta or a struck update of which no copy was found.
-        self.rounds_with_lost_parts: set[int] = set()
-        # Those parts that nothing can reproduce, because they hold a fake or a dropped update.
-        self.irreproducible_digests: set[Digest] = set()
-        # Final rounds that have lost a fake, which only an old copy of a disk can restore.
-        self.irreparable_rounds: set[int] = set()
-        # Those of them whose result file and backup of the sum are on this disk.
-        self.sum_only_rounds: set[int] = set()
-        # The round whose updates are not served while the pruner decides about them, or 0.
-        self.pruning_round = 0
         self.damage_count = 0
         # Values in memory or from another node that did not match their digests.
         self.wrong_value_count = 0
@@ -104,22 +87,13 @@ class StripeStore:
         count = CACHED_ROUND_COUNT * len(self.ledger.state.active_hosts)
         return count if count * self.stripe.payload_bytes <= self.stripe.cache_bytes else 0
 
-    def record_gap(self, round_number: int) -> None:
-        self.last_gap_round = max(self.last_gap_round, round_number)
-        self.changes.notify()
-
     def record_damage(self, round_number: int) -> None:
-        if round_number not in self.incomplete_rounds:
+        """Report a stored object of a round, final or not, as missing or damaged."""
+        if not self.catalog.is_incomplete(round_number):
             self.damage_count += 1
             if round_number <= self.ledger.state.final_round:
-                self.incomplete_rounds.add(round_number)
-            self.record_gap(round_number)
-
-    def record_lost_part(self, round_number: int, digest: Digest) -> None:
-        is_new = round_number not in self.rounds_with_lost_parts
-        if is_new and digest not in self.irreproducible_digests:
-            self.rounds_with_lost_parts.add(round_number)
-            self.changes.notify()
+                self.catalog.apply_event(round_number, RoundEvent.FILES_MISSING)
+            self.catalog.record_gap(round_number)
 
     def list_base_branch(self, slot: Slot) -> list[StripeCommit]:
         """Return the abandoned commits on which `slot` rests."""
@@ -130,7 +104,7 @@ class StripeStore:
     def has_lost_base(self, slot: Slot) -> bool:
         """Return whether `slot` rests on abandoned weights that nothing can reproduce."""
         return any(
-            commit.result.delta in self.irreproducible_digests
+            commit.result.delta in self.catalog.irreproducible_digests
             for commit in self.list_base_branch(slot)
         )
 

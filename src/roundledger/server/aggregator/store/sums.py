@@ -80,7 +80,7 @@ class SumStore:
             return await asyncio.to_thread(self._read_file, name, checks_digest)
         if self.seal_indexes.get(round_number) == seal_index:
             self._store.damage_count += 1
-            self._store.record_gap(round_number)
+            self._store.catalog.record_gap(round_number)
             await self.delete_sum(round_number)
         return None
 
