@@ -4,7 +4,7 @@ The documents admitted these limits. The open one has a test in `tests/owner/tes
 
 The [repeated invite index](restored-invite-indexes.md) has its own entry.
 
-**An old backup certifies other checkpoints.** No fix exists. Take a backup after final round n, and two histories. In the first, every
+**An old backup certifies other checkpoints.** This entry concluded that no fix exists, which [was wrong](holding-a-restored-ledger.md). Take a backup after final round n, and two histories. In the first, every
 machine is lost at once. In the second, round n + 1 becomes final, and then every machine is lost. The restored nodes have the same bytes in
 both, and get the same requests from new volunteers. A restore must continue the run in the first, so it does in the second, with
 whatever contributions arrive now. `verify` and `export` report the fork.

@@ -1,4 +1,4 @@
-"""The backup and restore commands of docs/owner.md, on a run with non-final rounds."""
+"""The steps of docs/operations.md that move a stopped run, on a run with non-final rounds."""
 
 import re
 import shutil
@@ -18,9 +18,9 @@ HELD_CODE = "ledger_restored"
 
 
 def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
-    page = (pytestconfig.rootpath / "docs/owner.md").read_text()
-    backup, restore = re.findall(r"^\$ (.* tar .*)$", page, re.MULTILINE)
-    path, restored_path = tmp_path / "my-run", tmp_path / "restored/my-run"
+    page = (pytestconfig.rootpath / "docs/operations.md").read_text()
+    backup, restore = re.findall(r"^ +(.* tar --.*)$", page, re.MULTILINE)
+    path, restored_path = tmp_path / "my-run", tmp_path / "moved/my-run"
     owner = create_small_run(path, first_port=find_free_ports())
     options = ("--url", owner.directory.read_urls().urls["replica-0"])
     options += ("--owner-key", owner.key.public_key.hex())
