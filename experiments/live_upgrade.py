@@ -6,6 +6,7 @@ The old release creates the run, and its load test records and checks the whole 
 """
 
 import json
+import re
 import shlex
 import shutil
 import subprocess
@@ -47,7 +48,7 @@ class LiveUpgrade(ExitStack):
         self._wait_for_status(lambda status: status["is_serving"])
         load = self._start_process("load", old_command, *self._load_arguments, "--attach", "--json")
         self._wait_for_status(lambda status: status["head_round"])
-        volunteer_indexes = {"old": self._start_volunteer("old", old_command)}
+        volunteer_outputs = {"old": self._start_volunteer("old", old_command)}
         status = self._wait_for_status(
             lambda status: status["final_round"] and status["open_dispute_count"]
         )
@@ -63,7 +64,7 @@ class LiveUpgrade(ExitStack):
         outage_seconds = time.monotonic() - stop_seconds
         for path in self._run_path.glob("nodes/replica-*/data/history-1"):
             shutil.rmtree(path)
-        volunteer_indexes["new"] = self._start_volunteer("new", NEW_COMMAND)
+        volunteer_outputs["new"] = self._start_volunteer("new", NEW_COMMAND)
         load.wait(TIMEOUT_SECONDS)
         report = json.loads((self._directory / "load.out").read_text().splitlines()[-1])
         result = {
@@ -76,7 +77,7 @@ class LiveUpgrade(ExitStack):
             "fakes_finalized": report["fakes_finalized"],
             "convictions": self._wait_for_status(bool)["conviction_count"],
             "volunteers_in_last_round": [
-                name for name, index in volunteer_indexes.items() if self._is_in_last_round(index)
+                name for name, path in volunteer_outputs.items() if self._is_in_last_round(path)
             ],
             **self._verify_result(),
         }
@@ -84,7 +85,7 @@ class LiveUpgrade(ExitStack):
             "is_passed": exit_codes == {0}
             and load.returncode == 0
             and result["open_disputes_after_upgrade"] > 0
-            and len(result["volunteers_in_last_round"]) == len(volunteer_indexes)
+            and len(result["volunteers_in_last_round"]) == len(volunteer_outputs)
         }
 
     def _start_process(self, name, command, *arguments):
@@ -107,7 +108,7 @@ class LiveUpgrade(ExitStack):
         state_path = self._directory / f"{name}-volunteer"
         arguments = "join", *report["invites"], "--audit", "--state-directory", state_path
         self._start_process(state_path.name, command, *arguments)
-        return report["participant_indexes"][0]
+        return self._directory / f"{state_path.name}.out"
 
     def _wait_for_status(self, condition):
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -119,7 +120,8 @@ class LiveUpgrade(ExitStack):
             time.sleep(0.05)
         raise TimeoutError(f"{self._url} had no matching status for {TIMEOUT_SECONDS} s")
 
-    def _is_in_last_round(self, participant_index):
+    def _is_in_last_round(self, output_path):
+        participant_index = re.search(r"as participant ([0-9]+)", output_path.read_text())[1]
         round_number = self._wait_for_status(bool)["final_round"]
         options = "--participant", participant_index, "--round", round_number
         output_options = "--output", self._directory / f"{participant_index}.proof"

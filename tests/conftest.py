@@ -50,7 +50,7 @@ def state_home(tmp_path_factory):
 
 @pytest.fixture(autouse=True)
 def separate_state_home(state_home):
-    """Tests that unpack the same stored run must not share its invite count."""
+    """Tests that unpack the same stored run must not share the numbers in its state home."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(state_home / uuid.uuid4().hex))
         yield

@@ -41,7 +41,7 @@ def test_interrupted_init_can_be_repeated(tmp_path, name):
     with interrupt_rename(name):
         run_command("init", tmp_path)
     run_json("init", tmp_path)
-    assert run_json("invite", tmp_path)["participant_indexes"] == [0]
+    assert len(run_json("invite", tmp_path)["invites"]) == 1
     assert not list(tmp_path.rglob(".*"))
     assert "manifest.bin already exists" in run_failing("init", tmp_path)
 

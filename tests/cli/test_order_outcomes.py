@@ -255,8 +255,7 @@ def test_rotation_that_restored_counters_numbered_is_still_the_newest(path, tmp_
     run_json("submit", path, first_path)
     shutil.rmtree(path / "owner")
     shutil.copytree(tmp_path / "backup", path / "owner")
-    with patch("roundledger.owner.requests.refresh_counters", side_effect=UnavailableError("down")):
-        (older_path, _), (newer_path, newer) = (create_rotation(path, name) for name in "ab")
+    (older_path, _), (newer_path, newer) = (create_rotation(path, name) for name in "ab")
     run_json("submit", path, newer_path, "--sign-again")
     assert "for good" in run_failing("submit", path, older_path, "--sign-again")
     assert list_keys(path) == [first, newer] and len(list_actions(path, orders.ReplaceBeacon)) == 2
@@ -272,10 +271,9 @@ def test_rotation_of_a_copied_directory_replaces_no_later_secret(tmp_path, node_
 
     shutil.copytree(path / "owner", tmp_path / "offline")
     restore_owner_directory("offline")
-    with patch("roundledger.owner.requests.refresh_counters", side_effect=UnavailableError("down")):
-        older_path, _ = create_rotation(path, "older")
-        shutil.copytree(path / "owner", tmp_path / "backup")
-        run_json("amend", "keys", path, node_name, "--output", tmp_path / "newer")
+    older_path, _ = create_rotation(path, "older")
+    shutil.copytree(path / "owner", tmp_path / "backup")
+    run_json("amend", "keys", path, node_name, "--output", tmp_path / "newer")
     with start_cluster(path):
         run_json("submit", path, tmp_path / "newer")
         restore_owner_directory("backup")

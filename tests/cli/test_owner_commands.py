@@ -16,7 +16,6 @@ from roundledger.cli.orders import parse_indexes
 from roundledger.cli.output import escape_text
 from roundledger.client.invitation import parse_invitation
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.signing import MIN_SKIPPED_INVITES
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import read_key_file
 from roundledger.verify.checkpoint_files import load_checkpoint
@@ -97,9 +96,8 @@ def test_draft_init_and_bulk_invites(tmp_path):
     rows = list(csv.DictReader(output.read_text().splitlines()))
     invitation = parse_invitation(rows[599]["invite"])
     assert invitation.replica_urls[1] == "https://a.invalid:7402"
-    assert invitation.invite.body.participant_index == int(rows[599]["participant_index"]) == 599
+    assert invitation.invite.body.name == rows[599]["invite_id"]
     assert output.stat().st_mode & 0o777 == 0o600
-    assert "600 was never invited" in run_failing("revoke", path, 600, "--output", tmp_path / "x")
 
 
 @pytest.mark.parametrize("option", ["--name", "--text"])
@@ -216,36 +214,17 @@ def test_node_refuses_the_data_of_another_run(tmp_path):
     assert "belongs to another node or run" in error
 
 
-def test_invites_repeat_no_index_after_a_restore(tmp_path):
-    owner = create_small_run(tmp_path, replica_count=1)
-    paths = owner.directory.owner_path / "counters.bin", owner.directory.invite_count_path
-    backup = {path: path.read_bytes() for path in paths}
-    owner.create_invitations(2)
-    assert not owner.may_be_restored()
-    paths[0].write_bytes(backup[paths[0]])
-    [invitation] = owner.create_invitations(1)
-    assert invitation.invite.body.participant_index == 2 and owner.may_be_restored()
-    with start_cluster(tmp_path):
-        run_json("revoke", tmp_path, 2)
-        for path in paths:
-            path.write_bytes(backup[path])
-        (index,) = run_json("invite", tmp_path)["participant_indexes"]
-        assert index >= 3 + MIN_SKIPPED_INVITES
-    assert not owner.may_be_restored()
-
-
 def test_orders_take_effect_after_the_owner_directory_is_restored(tmp_path, monkeypatch):
     owner = create_small_run(tmp_path, replica_count=1)
     counters_path = owner.directory.owner_path / "counters.bin"
     backup = counters_path.read_bytes()
     with start_cluster(tmp_path):
-        run_json("invite", tmp_path)
-        for command, *arguments in (["pause"], ["resume"], ["revoke", 0]):
+        (invite_id,) = run_json("invite", tmp_path)["invite_ids"]
+        for command, *arguments in (["pause"], ["resume"], ["revoke", invite_id]):
             run_json(command, tmp_path, *arguments)
         counters_path.write_bytes(backup)
         assert (number := run_json("pause", tmp_path)["orders"][0]["sequence_number"]) > 3
         wait_for_status(tmp_path, lambda status: status["waiting_for"]["code"] == "paused")
-        assert run_json("invite", tmp_path)["participant_indexes"] == [1]
         assert (
             run_json("withdraw", tmp_path, "4-", "--reason", "x")["orders"][0]["action"][
                 "last_round"

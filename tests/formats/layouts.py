@@ -7,7 +7,7 @@ from msgspec import inspect
 
 from roundledger.client.invitation import Invitation, _Payload
 from roundledger.owner.signing import _Counters, _InviteCount, _OrderFile
-from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim, IssuedInvites
+from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.certificates import Cosigned, LedgerNotice
 from roundledger.protocol.closing import ClosingStatement
@@ -53,7 +53,6 @@ ROOTS_BY_TITLE = {
         Invitation,
         InheritedInvite,
         InviteClaim,
-        IssuedInvites,
     ),
 }
 UNION_NAMES = {

@@ -28,4 +28,4 @@ def test_a_complete_run_invites_only_for_audits(tmp_path, monkeypatch):
         assert "handed over" in run_failing("invite", path)
         run_json("hand-over", path, tmp_path / "new")
     assert "handed over" in run_failing("invite", path)
-    assert run_json("invite", path, "--role", "auditor")["participant_indexes"] == [2]
+    assert len(run_json("invite", path, "--role", "auditor")["invites"]) == 1

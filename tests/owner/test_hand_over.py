@@ -22,7 +22,7 @@ from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inheritance
 from roundledger.owner.orders import fetch_orders
 from roundledger.owner.parent import ParentRun
-from roundledger.owner.requests import exchange_invite_count, issue_orders
+from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
 from roundledger.owner.takedowns import TakedownPlanner, build_exclusion
@@ -740,15 +740,6 @@ def test_orders_about_participants_say_that_they_do_not_cross_a_hand_over(old, n
     assert "new invite" in run_command("reinstate", old, 0).stderr
     with start_cluster(new):
         assert "new invite" in run_command("reinstate", new, 0).stderr
-        (index,) = run_json("invite", new)["participant_indexes"]
+        (invite_id,) = run_json("invite", new)["invite_ids"]
         for command in ("revoke", "reinstate"):
-            assert not run_command(command, new, index).stderr
-
-
-@pytest.mark.parametrize("command", ["revoke", "hand-over"])
-def test_commands_know_the_invites_of_another_computer(old, new, monkeypatch, command):
-    monkeypatch.setattr("roundledger.owner.requests.STATUS_TIMEOUT_MS", 60_000)
-    with mock.patch.object(Owner, "count_invites", return_value=8):
-        asyncio.run(exchange_invite_count(Owner(old), ["replica-0"]))
-    run_json(command, old, 7 if command == "revoke" else new)
-    assert Owner(old if command == "revoke" else new).count_invites() >= 8
+            assert not run_command(command, new, invite_id).stderr

@@ -26,7 +26,8 @@ from roundledger.protocol.related_runs import VerdictNotice, VerdictReport
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
-from tests.support.runs import TEST_TEXT, derive_key
+from tests.support.related_runs import build_finalization, sign_closing, sign_report
+from tests.support.runs import TEST_TEXT, KeyedRun, derive_key
 
 UNENROLLED_INDEX = 99_999
 
@@ -98,8 +99,10 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield participation.SUBMIT_ORDER, participation.OrderRequest(signed)
     for signed in sign_statements(ownership.InviteClaim):
         yield ownership.CLAIM_INVITE, ownership.ClaimRequest(signed)
-    for signed in sign_wrongly(owner.key, ownership.IssuedInvites(7)):
-        yield ownership.EXCHANGE_INVITE_COUNT, ownership.IssuedInvitesMessage(signed)
+    unsigned = KeyedRun(owner.run, b"", derive_key("unenrolled"), [], None)
+    yield related_runs.SUBMIT_VERDICTS, related_runs.ReportRequest(sign_report(unsigned))
+    closing = sign_closing(unsigned, build_finalization(unsigned))
+    yield related_runs.SUBMIT_CLOSING, related_runs.ClosingRequest(closing)
     invite_key = derive_key("invite")
     invite = Invite(UNENROLLED_INDEX, True, False, invite_key.public_key)
     for signed in sign_wrongly(owner.key, invite):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import shlex
 import sys
-from collections.abc import Collection
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -18,14 +18,13 @@ from roundledger.cli.options import (
     check_new_file,
     parse_owner_key,
 )
-from roundledger.cli.orders import print_notes, refresh_restored_counters
+from roundledger.cli.orders import print_notes
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
-    from roundledger.protocol.api.ownership import InviteCountReply
     from roundledger.protocol.manifest import Manifest
 
 _UNCHECKED_PARENT = (
@@ -236,19 +235,25 @@ def report_run(owner: Owner, as_json: bool) -> None:
     )
 
 
-def _check_run_needs_hosts(
-    owner: Owner, role: InviteRole, replies: Collection[InviteCountReply]
-) -> None:
+def _check_run_needs_hosts(owner: Owner, role: InviteRole) -> None:
     """A complete run opens no round, but still takes the challenges of `audit --round`."""
+    import asyncio
+
+    from roundledger.owner.requests import fetch_best_status
+    from roundledger.protocol.replies import RequestError
+
+    status = None
+    with suppress(RequestError):  # `invite` also works offline.
+        status = asyncio.run(fetch_best_status(owner.directory))
     advice = "To let somebody check its final rounds, pass --role auditor"
     message = f"the run was handed over, so run `invite` on its successor's directory. {advice}"
-    if any(reply.is_handed_over for reply in replies):
+    if status and status.is_run_complete and status.successor_urls:
         raise ConfigurationError(message)
-    if not replies and (marker_path := owner.directory.handover_marker_path).exists():
+    if not status and (marker_path := owner.directory.handover_marker_path).exists():
         raise ConfigurationError(
             f"{message}. If a restore has undone the hand-over, delete {marker_path}"
         )
-    if any(reply.is_run_complete for reply in replies):
+    if status and status.is_run_complete:
         if role == InviteRole.HOST:
             raise ConfigurationError(f"the run has ended, so it needs no host. {advice}")
         print_notes("The run has ended, so its invites serve only for `audit --round`.")
@@ -273,48 +278,36 @@ def create_invites(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print one invite per line. Each is a secret, and enrolls one key."""
-    import asyncio
+    """Print one invite per line. Each is a secret, and enrolls one key.
 
+    Keep the id of each, by which `revoke` names it.
+    """
     from roundledger.client.invitation import format_invitation
-    from roundledger.owner.requests import exchange_invite_count, reserve_invite_indexes
     from roundledger.owner.signing import Owner
     from roundledger.storage.local_files import write_file
 
     check_new_file(output)
     owner = Owner(directory)
-    replies = asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
     # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
     role = role or (
         InviteRole.BOTH if owner.run.manifest.rules.draws_at_acceptance else InviteRole.HOST
     )
     if role != InviteRole.AUDITOR:
-        _check_run_needs_hosts(owner, role, replies.values())
-    refresh_restored_counters(
-        owner, "In a Llama or plug-in run, an invite can repeat the index of one since the backup."
-    )
-    owner.check_counters()  # A failure after the reservation would leave its indexes unused.
-    invitations = owner.create_invitations(
+        _check_run_needs_hosts(owner, role)
+    invitations = owner.issue_invitations(
         count,
         is_host=role != InviteRole.AUDITOR,
         is_auditor=role != InviteRole.HOST,
         operator=operator,
-        reserve_indexes=lambda indexes: asyncio.run(
-            reserve_invite_indexes(owner, list(replies), indexes)
-        ),
     )
-    owner.save_invite_count()
-    tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
-    indexes = (
-        f"participants {min(tokens)}-{max(tokens)}" if count > 1 else f"participant {min(tokens)}"
-    )
-    summary = f"Invited {indexes} with role {role}."
+    tokens = {item.invite.body.name: format_invitation(item) for item in invitations}
+    summary = f"Created {count} invite{'s' * (count > 1)} with role {role}."
     if output:
-        rows = "".join(f"{index},{token}\n" for index, token in tokens.items())
-        write_file(output, f"participant_index,invite\n{rows}".encode(), is_secret=True)
-        report = {"participant_indexes": list(tokens), "output": str(output)}
+        rows = "".join(f"{invite_id},{token}\n" for invite_id, token in tokens.items())
+        write_file(output, f"invite_id,invite\n{rows}".encode(), is_secret=True)
+        report = {"invite_ids": list(tokens), "output": str(output)}
         print_report(report, f"{summary} Wrote {output}.", as_json=as_json)
     else:
-        print(summary, file=sys.stderr)
-        report = {"participant_indexes": list(tokens), "invites": list(tokens.values())}
+        print(f"{summary} Invite ids, in order: {' '.join(tokens)}", file=sys.stderr)
+        report = {"invite_ids": list(tokens), "invites": list(tokens.values())}
         print_report(report, *tokens.values(), as_json=as_json)

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from roundledger.owner.signing import Owner
     from roundledger.protocol.api.fingerprints import SealedFingerprints
     from roundledger.protocol.identifiers import ParticipantIndex
-    from roundledger.protocol.orders import Action, Order
+    from roundledger.protocol.orders import Action, InviteSelection, Order
     from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
 
@@ -35,7 +35,7 @@ OutputOption = Annotated[
 ]
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 _ParticipantsArgument = Annotated[
-    list[str], typer.Argument(help="Participant indexes or ranges, such as 7 10-19.")
+    list[str], typer.Argument(help="Invite ids, participant indexes or ranges, such as 7 10-19.")
 ]
 
 
@@ -47,11 +47,15 @@ def revoke_participants(
 ) -> None:
     """Bar participants from rounds that have not opened. Their accepted work stays.
 
-    The index of an unredeemed invite withdraws that invite.
+    The id of an unredeemed invite withdraws that invite.
     """
-    from roundledger.protocol.orders import Revoke
+    from roundledger.protocol.orders import Revoke, RevokeInvites
 
-    issue_order(directory, Revoke(parse_indexes(participants)), output, as_json)
+    selection = select_invites(directory, participants)
+    indexes = selection.participant_indexes
+    is_assigned = selection.invite_ids or max(indexes) >= selection.min_assigned_index
+    action = RevokeInvites(selection) if is_assigned else Revoke(indexes)
+    issue_order(directory, action, output, as_json)
 
 
 def reinstate_participants(
@@ -61,9 +65,12 @@ def reinstate_participants(
     as_json: JsonOption = False,
 ) -> None:
     """Undo a revocation. For a conviction, see `pardon`."""
-    from roundledger.protocol.orders import Reinstate
+    from roundledger.protocol.orders import Reinstate, ReinstateInvites
 
-    issue_order(directory, Reinstate(parse_indexes(participants)), output, as_json)
+    selection = select_invites(directory, participants)
+    indexes = selection.participant_indexes
+    action = ReinstateInvites(selection) if selection.invite_ids else Reinstate(indexes)
+    issue_order(directory, action, output, as_json)
 
 
 def pardon_participants(
@@ -78,7 +85,7 @@ def pardon_participants(
     """
     from roundledger.protocol.orders import Pardon
 
-    issue_order(directory, Pardon(parse_indexes(participants)), output, as_json)
+    issue_order(directory, Pardon(fetch_indexes(directory, participants)), output, as_json)
 
 
 def pause_run(
@@ -254,21 +261,6 @@ def query_cluster(directory: RunDirectory, query: Callable[[Session], Awaitable[
     return asyncio.run(run_query())
 
 
-def refresh_restored_counters(owner: Owner, consequence: str) -> None:
-    """Ask the ledger for the used numbers if `owner/` may be old, or warn of `consequence`."""
-    import asyncio
-
-    from roundledger.owner.requests import refresh_counters
-    from roundledger.protocol.replies import RequestError
-
-    if owner.may_be_restored():
-        try:
-            asyncio.run(refresh_counters(owner))
-        except RequestError as error:
-            path = owner.directory.owner_path
-            print_notes(f"warning: {path} was copied or restored, and {error}. {consequence}")
-
-
 def prepare_signing(owner: Owner, output: Path | None) -> None:
     """Raise if no order could be signed and saved. Call it before any key is written."""
     from tempfile import TemporaryFile
@@ -281,9 +273,6 @@ def prepare_signing(owner: Owner, output: Path | None) -> None:
             TemporaryFile(dir=output.parent).close()
         except OSError as error:
             raise ConfigurationError(f"cannot write {output}: {error.strerror}") from error
-        refresh_restored_counters(
-            owner, "If it is older than an order, `roundledger submit` needs --sign-again."
-        )
 
 
 def issue_order(
@@ -293,19 +282,10 @@ def issue_order(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    import asyncio
-
-    from roundledger.owner.requests import exchange_invite_count
     from roundledger.owner.signing import Owner
-    from roundledger.protocol.orders import Pardon, Reinstate, Revoke
 
     owner = Owner(directory)
     prepare_signing(owner, output)
-    if (
-        isinstance(action, Revoke | Reinstate | Pardon)
-        and max(action.participant_indexes) >= owner.count_invites()
-    ):
-        asyncio.run(exchange_invite_count(owner, owner.run.manifest.list_replica_names()))
     sign_or_issue(owner, action, output, as_json, fingerprints)
 
 
@@ -346,6 +326,36 @@ def save_orders(
     write_order_file(output, orders, owner.directory.read_revocations(), fingerprints)
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
+
+
+def select_invites(directory: Path, arguments: Sequence[str]) -> InviteSelection:
+    from roundledger.owner.signing import Owner
+    from roundledger.protocol.enrollment import INVITE_ID_PREFIX, parse_invite_id
+    from roundledger.protocol.orders import InviteSelection
+
+    owner, words = Owner(directory), " ".join(arguments).replace(",", " ").split()
+    id_words = dict.fromkeys(word for word in words if word.lower().startswith(INVITE_ID_PREFIX))
+    index_words = [word for word in words if word not in id_words]
+    return InviteSelection(
+        invite_ids=tuple(parse_invite_id(word, owner.key.public_key) for word in id_words),
+        min_assigned_index=owner.count_invites(),
+        participant_indexes=parse_indexes(index_words) if index_words or not id_words else (),
+    )
+
+
+def fetch_indexes(directory: Path, arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
+    """Ask the ledger for the index of each invite id in `arguments`."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.protocol.api.invites import GET_INVITE, InviteRead
+
+    selection = select_invites(directory, arguments)
+
+    async def fetch_all(session: Session) -> list[ParticipantIndex]:
+        requests = map(InviteRead, selection.invite_ids)
+        return [(await session.call_replica(GET_INVITE, i)).participant_index for i in requests]
+
+    fetched = query_cluster(RunDirectory(directory), fetch_all) if selection.invite_ids else ()
+    return tuple(sorted({*selection.participant_indexes, *fetched}))
 
 
 def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
@@ -413,15 +423,23 @@ def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -
 def report_other_runs(directory: RunDirectory, action: Action) -> None:
     """Call it after the order, so that either it or a concurrent `hand-over` sees the other."""
     from roundledger.owner.orders import fetch_orders
-    from roundledger.protocol.orders import ExcludeData, HandOver, Pardon, Reinstate, Revoke
+    from roundledger.protocol.orders import (
+        ExcludeData,
+        HandOver,
+        Pardon,
+        Reinstate,
+        ReinstateInvites,
+        Revoke,
+        RevokeInvites,
+    )
     from roundledger.protocol.replies import RequestError
 
     match action:
         case ExcludeData():
             advice = "exclude the data there too"
-        case Revoke():
+        case Revoke() | RevokeInvites():
             advice = "revoke the participants there too"
-        case Reinstate() | Pardon():
+        case Reinstate() | ReinstateInvites() | Pardon():
             advice = "a participant that it has not inherited needs a new invite"
         case _:
             return
@@ -443,7 +461,8 @@ def report_other_runs(directory: RunDirectory, action: Action) -> None:
         print_notes(f"The run was handed over. If its successor exists, {advice}.")
     if parent and isinstance(action, Reinstate):
         revoked = (item.participant_indexes for item in applied if isinstance(item, Revoke))
-        if indexes := set(action.participant_indexes).difference(*revoked):
+        has_other_form = any(isinstance(item, RevokeInvites) for item in applied)
+        if not has_other_form and (indexes := set(action.participant_indexes).difference(*revoked)):
             print_notes(
                 f"This run has never revoked participant {min(indexes)}. "
                 "A key that an earlier run revoked needs a new invite."

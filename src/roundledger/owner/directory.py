@@ -48,10 +48,8 @@ class RunDirectory:
         self.revocations_path = path / "revoked-certificates.bin"
         self.peers_path = path / "peers.pem"
         self.owner_path = path / "owner"
-        # Outside `owner_path`, so that restoring that directory leaves it current.
+        # Only releases 0.2.0 and 0.3.0 write it.
         self.invite_count_path = path / "invite-count.bin"
-        # Tells whether that file is a copy too.
-        self.invite_identity_path = path / "invite-identity.bin"
         # Tells `invite` of a hand-over after the run's nodes have stopped.
         self.handover_marker_path = self.owner_path / "handed-over"
         self.nodes_path = path / "nodes"
@@ -67,8 +65,6 @@ class RunDirectory:
             self.urls_path,
             self.nodes_path,
             self.shards_path,
-            self.invite_count_path,
-            self.invite_identity_path,
         )
         return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
 

@@ -39,7 +39,7 @@ from roundledger.owner.parent import (
 )
 from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import Placement
-from roundledger.owner.requests import exchange_invite_count, open_session
+from roundledger.owner.requests import open_session
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.owner.signing import Owner
@@ -163,7 +163,6 @@ class Predecessor:
             ancestry = await self._fetch_ancestry(session)
             await self._check_terms(session, successor, ancestry)
             await self._check_rounds(session, successor, ancestry)
-            await exchange_invite_count(self.owner, session.replica_names)
             await issue_actions(session, self.owner, [handover])
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             try:

@@ -14,7 +14,15 @@ from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.api.reads import ParticipantReply
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import Action, Order, Probation, Reinstate, Revoke
+from roundledger.protocol.orders import (
+    Action,
+    Order,
+    Probation,
+    Reinstate,
+    ReinstateInvites,
+    Revoke,
+    RevokeInvites,
+)
 from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
@@ -89,9 +97,14 @@ def _read_probation(action: object) -> tuple[int, ProbationStatus]:
     return count, ProbationStatus.AVAILABLE
 
 
-def _list_revoked_indexes(orders: Sequence[Signed[Order]]) -> set[int]:
+def _list_revoked_indexes(orders: Sequence[Signed[Order]], invites: Iterable[Invite]) -> set[int]:
     indexes: set[int] = set()
+    indexes_by_id = {invite.invite_id: invite.participant_index for invite in invites}
     for action in (order.body.action for order in orders):
+        if isinstance(action, RevokeInvites | ReinstateInvites):
+            ids = indexes_by_id.keys() & action.selection.invite_ids
+            selected = (*action.selection.participant_indexes, *map(indexes_by_id.__getitem__, ids))
+            action = Revoke(selected) if isinstance(action, RevokeInvites) else Reinstate(selected)
         if isinstance(action, Revoke):
             indexes.update(action.participant_indexes)
         elif isinstance(action, Reinstate):
@@ -108,16 +121,17 @@ def select_participants(
     participants: dict[int, InheritedParticipant] = {
         item.invite.participant_index: item for item in _read_inherited_participants(owner)
     }
-    barred_indexes = _list_revoked_indexes(orders)
+    barred_indexes: set[int] = set()
     for enrollment, reply in enrolled:
         if reply.is_revoked or reply.conviction:
             barred_indexes.add(reply.participant_index)
         participants[reply.participant_index] = InheritedParticipant(
-            verify_enrollment(owner.run, enrollment),
+            verify_enrollment(owner.run, enrollment).fix_index(reply.participant_index),
             enrollment.public_key,
             reply.probation_count,
             reply.probation,
         )
+    barred_indexes |= _list_revoked_indexes(orders, (item.invite for item in participants.values()))
     return [participants[index] for index in sorted(participants.keys() - barred_indexes)]
 
 

@@ -19,7 +19,12 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.fingerprints import SealedFingerprints
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned, encode
-from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.enrollment import (
+    INVITE_ID_RANDOM_BYTES,
+    Invite,
+    InviteHolder,
+    build_invite_id,
+)
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -36,11 +41,12 @@ from roundledger.protocol.orders import (
     Order,
     Pardon,
     Reinstate,
+    ReinstateInvites,
     ReplaceBeacon,
     ReplaceReplicaKey,
     Revoke,
+    RevokeInvites,
 )
-from roundledger.protocol.recipe import ProgramSpec
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
     KeySeed,
@@ -58,10 +64,6 @@ from roundledger.storage.local_files import (
 
 MAX_OPERATOR_CHARACTERS = 200
 MAX_INVITES_PER_CALL = 100_000
-# Nothing records the unredeemed invites after a backup, so a restore skips more than those. The
-# random part separates two restores of one backup.
-MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES = 100_000, 10_000_000
-MAX_RESERVATION_ATTEMPTS = 100
 # Keeps an order below the size limit of a request.
 MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
@@ -69,18 +71,18 @@ _COUNTERS_FILE = "counters.bin"
 _ORIGINAL_NUMBERS_FILE = "original-numbers.bin"
 _NumberKind = Literal["order-number", "key-generation"]
 _SecretAction = ReplaceReplicaKey | ReplaceBeacon
-# Returns the first free participant index if it refuses the range, or else None.
-_IndexReserver = Callable[[range], int | None]
 
 
 class _Counters(Record, frozen=True):
+    # Above every index that an invite names, and every one that this directory has seen enrolled.
     invite_count: Unsigned
     order_count: Unsigned
 
 
 class _InviteCount(Record, frozen=True):
+    """Releases 0.2.0 and 0.3.0 kept this copy of the count outside `owner/`."""
+
     invite_count: Unsigned = 0
-    # The inode and change time of the counters file. A copy or a restored backup has others.
     counters_identity: str = ""
 
 
@@ -99,28 +101,12 @@ def create_owner_directory(path: Path, seed: KeySeed, invite_count: int, order_c
     path.mkdir(mode=0o700)
     write_key_file(path / _KEY_FILE, seed)
     write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, order_count))
-    record = _InviteCount(invite_count, _identify_file(path / _COUNTERS_FILE))
-    write_record_file(RunDirectory(path.parent).invite_count_path, "invite-count", record)
-
-
-def _identify_file(path: Path) -> str:
-    status = path.stat()
-    return f"{status.st_ino}:{status.st_ctime_ns}"
 
 
 def _read_invite_count(path: Path) -> _InviteCount:
     with suppress(RoundledgerError):
         return read_record_file(path, "invite-count", _InviteCount)
     return _InviteCount()
-
-
-def _draw_skipped_count(program: ProgramSpec) -> int:
-    """A harmless copy looks like a restore, so a skip must not change the data that hosts read."""
-    if program.name not in ("decoder", "synthetic"):
-        return 0
-    step = program.settings.get("shard_count", 1)
-    first_count = MIN_SKIPPED_INVITES + -MIN_SKIPPED_INVITES % step
-    return secrets.choice(range(first_count, MAX_SKIPPED_INVITES, step))
 
 
 class Owner:
@@ -138,6 +124,21 @@ class Owner:
         state_home, name = find_state_home(), f"{self.run.run_id.hex()[:16]}.invite-count"
         self._external_count_path = state_home / name if state_home else None
 
+    def issue_invitations(
+        self,
+        count: int,
+        *,
+        is_host: bool = True,
+        is_auditor: bool = False,
+        operator: str | None = None,
+    ) -> list[Invitation]:
+        """Return invitations with random ids. The ledger assigns each index at its enrollment."""
+        sign_invitation = self._prepare_invitations(count, is_host, is_auditor, operator)
+        min_index = ParticipantIndex(self.count_invites())
+        random_ids = (secrets.token_bytes(INVITE_ID_RANDOM_BYTES) for _ in range(count))
+        invite_ids = (build_invite_id(self.key.public_key, item) for item in random_ids)
+        return [sign_invitation(InviteHolder(invite_id=i, min_index=min_index)) for i in invite_ids]
+
     def create_invitations(
         self,
         count: int,
@@ -145,48 +146,21 @@ class Owner:
         is_host: bool = True,
         is_auditor: bool = False,
         operator: str | None = None,
-        reserve_indexes: _IndexReserver | None = None,
     ) -> list[Invitation]:
-        """Return invitations for the next `count` participant indexes, which start at 0."""
-        if not 0 <= count <= MAX_INVITES_PER_CALL:
-            raise ConfigurationError(f"{count=} is not in 0..{MAX_INVITES_PER_CALL}")
-        if not is_host and not is_auditor:
-            raise ConfigurationError("an invite needs the host role, the auditor role or both")
-        cluster, replica_names = self.directory.read_urls(), self.run.manifest.list_replica_names()
-        if missing_names := [name for name in replica_names if name not in cluster.urls]:
-            raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
-        replica_urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
-        operator_seed = None if operator is None else self._derive_invite_seed(operator)
-        counters = self._advance_counters(invite_count=count, reserve_indexes=reserve_indexes)
-        first_index = counters.invite_count - count
-        invitations = []
-        for participant_index in range(first_index, first_index + count):
-            seed = operator_seed or generate_seed()
-            invite = Invite(
-                ParticipantIndex(participant_index),
-                is_host,
-                is_auditor,
-                SigningKey(seed).public_key,
-            )
-            invitations.append(
-                Invitation(
-                    replica_urls,
-                    self.run.run_id,
-                    self.key.public_key,
-                    self.key.sign(self.run.run_id, invite),
-                    seed,
-                    cluster.own_certificates,
-                )
-            )
-        return invitations
+        """Return invitations that name the next `count` indexes, for a scripted fleet.
+
+        A copy of the directory repeats those indexes, so `roundledger invite` never uses this.
+        """
+        sign_invitation = self._prepare_invitations(count, is_host, is_auditor, operator)
+        stop_index = self._advance_counters(invite_count=count).invite_count
+        return [sign_invitation(ParticipantIndex(i)) for i in range(stop_index - count, stop_index)]
 
     def sign_order(self, action: Action, original_number: int | None = None) -> AuthorizedOrder:
         """Sign the next order. The ledger refuses an order once a later one is applied.
 
         `original_number` is the number under which `action` was first signed.
         """
-        if isinstance(action, Revoke | Reinstate | Pardon):
-            self._check_participants(action.participant_indexes)
+        self._check_participants(action)
         for field in fields(action):
             try:
                 msgspec.convert(getattr(action, field.name), field.type)
@@ -231,10 +205,6 @@ class Owner:
         """Catch up with the ledger, after the counters were restored from a backup."""
         self._advance_counters(used=_Counters(invite_count, order_count))
 
-    def raise_invite_count(self, invite_count: int) -> None:
-        """Continue after the invites that another copy of this directory has issued."""
-        self._advance_counters(min_index=invite_count)
-
     def lock_files(self) -> AbstractContextManager[object]:
         """Exclude other commands that change the run directory. Signing takes this lock too."""
         return lock_directory(self.directory.owner_path, is_blocking=True)
@@ -243,25 +213,14 @@ class Owner:
         """Raise unless the counters can be read and written."""
         self._advance_counters()
 
-    def may_be_restored(self) -> bool:
-        """Return whether the counters were copied or restored since they last met the ledger's."""
-        record = _read_invite_count(self.directory.invite_count_path)
-        return record.counters_identity != _identify_file(self._counters_path)
-
     def get_seed(self) -> KeySeed:
         return self._seed
 
     def count_invites(self) -> int:
         return self._read_counters().invite_count
 
-    def save_invite_count(self) -> None:
-        """Copy the count to the user's state directory, which a restore of the run leaves alone."""
-        if path := self._external_count_path:
-            with suppress(RoundledgerError, OSError), self.lock_files():
-                write_record_file(path, "invite-count", _InviteCount(self.count_invites()))
-
     def save_number(self, kind: _NumberKind, number: int) -> None:
-        """Do the same for a number from the clock, which may have been ahead."""
+        """Keep a number from the clock, which may be ahead, outside the run directory."""
         if path := self._external_count_path:
             with suppress(RoundledgerError, OSError), self.lock_files():
                 number = max(number, self.read_saved_number(kind))
@@ -284,9 +243,31 @@ class Owner:
         name = hash_values("unconfirmed", action).hex()[:16]
         return self.directory.owner_path / f"unconfirmed-{name}.order"
 
+    def _prepare_invitations(
+        self, count: int, is_host: bool, is_auditor: bool, operator: str | None
+    ) -> Callable[[ParticipantIndex | InviteHolder], Invitation]:
+        """Check the arguments, and return the function that signs one invitation."""
+        if not 0 <= count <= MAX_INVITES_PER_CALL:
+            raise ConfigurationError(f"{count=} is not in 0..{MAX_INVITES_PER_CALL}")
+        if not is_host and not is_auditor:
+            raise ConfigurationError("an invite needs the host role, the auditor role or both")
+        cluster, replica_names = self.directory.read_urls(), self.run.manifest.list_replica_names()
+        if missing_names := [name for name in replica_names if name not in cluster.urls]:
+            raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
+        urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
+        operator_seed = None if operator is None else self._derive_invite_seed(operator)
+
+        def sign_invitation(holder: ParticipantIndex | InviteHolder) -> Invitation:
+            seed, run_id = operator_seed or generate_seed(), self.run.run_id
+            invite = Invite(holder, is_host, is_auditor, SigningKey(seed).public_key)
+            signed, owner_key = self.key.sign(run_id, invite), self.key.public_key
+            return Invitation(urls, run_id, owner_key, signed, seed, cluster.own_certificates)
+
+        return sign_invitation
+
     def _derive_invite_seed(self, operator: str) -> KeySeed:
         """The ledger recognizes one operator's invites by their shared key."""
-        if not self.run.manifest.policy.draws_at_acceptance:
+        if not self.run.manifest.rules.draws_at_acceptance:
             raise ConfigurationError("a version 1 run cannot tell operators apart")
         name = " ".join(unicodedata.normalize("NFKC", operator).casefold().split())
         if not (0 < len(name) <= MAX_OPERATOR_CHARACTERS and name.isprintable()):
@@ -296,19 +277,17 @@ class Owner:
         # Not bound to the run id, because a successor inherits the invites of this run.
         return hash_values("operator", self._seed, name)
 
-    def _check_participants(self, participant_indexes: Sequence[ParticipantIndex]) -> None:
-        if len(participant_indexes) > MAX_PARTICIPANTS_PER_ORDER:
+    def _check_participants(self, action: Action) -> None:
+        if isinstance(action, RevokeInvites | ReinstateInvites):
+            count = len(action.selection.invite_ids) + len(action.selection.participant_indexes)
+        elif isinstance(action, Revoke | Reinstate | Pardon):
+            count = len(action.participant_indexes)
+        else:
+            return
+        if count > MAX_PARTICIPANTS_PER_ORDER:
             raise ConfigurationError(
-                f"the order names {len(participant_indexes)} participants; "
-                f"the limit is {MAX_PARTICIPANTS_PER_ORDER}"
+                f"the order names {count} participants; the limit is {MAX_PARTICIPANTS_PER_ORDER}"
             )
-        invite_count = self._read_counters().invite_count
-        for index in participant_indexes:
-            if not 0 <= index < invite_count:
-                raise ConfigurationError(
-                    f"participant {index} was never invited; {invite_count} invites exist, "
-                    "numbered from 0"
-                )
 
     def _read_counters(self) -> _Counters:
         stored = read_record_file(self._counters_path, "counters", _Counters)
@@ -317,43 +296,13 @@ class Owner:
         order_count = max(stored.order_count, self.read_saved_number("order-number"))
         return _Counters(max(stored.invite_count, *counts), order_count)
 
-    def _is_invite_count_original(self) -> bool:
-        with suppress(RoundledgerError, OSError):
-            identity = read_record_file(self.directory.invite_identity_path, "identity", str)
-            return identity == _identify_file(self.directory.invite_count_path)
-        return False
-
-    def _reserve_range(self, first_index: int, count: int, reserve_indexes: _IndexReserver) -> int:
-        """Return the start of `count` reserved indexes, which is at least `first_index`."""
-        for _ in range(MAX_RESERVATION_ATTEMPTS):
-            if (free_index := reserve_indexes(range(first_index, first_index + count))) is None:
-                return first_index
-            skipped_count = _draw_skipped_count(self.run.manifest.recipe.program)
-            first_index = max(first_index, free_index) + skipped_count
-        raise ConfigurationError(
-            f"the replicas refused {MAX_RESERVATION_ATTEMPTS} ranges of participant indexes; "
-            "repeat the command once no other copy of this directory runs `invite`"
-        )
-
     def _advance_counters(
-        self,
-        *,
-        invite_count: int = 0,
-        min_index: int = 0,
-        signs_order: bool = False,
-        used: _Counters | None = None,
-        reserve_indexes: _IndexReserver | None = None,
+        self, *, invite_count: int = 0, signs_order: bool = False, used: _Counters | None = None
     ) -> _Counters:
         """Return the new counters once they are durable. `used` has the numbers of the ledger."""
-        directory = self.directory
         with self.lock_files():
-            stored, may_be_restored = self._read_counters(), self.may_be_restored()
-            next_index = max(stored.invite_count, min_index, used.invite_count if used else 0)
-            is_copied = may_be_restored and not self._is_invite_count_original()
-            if is_copied or next_index > stored.invite_count:
-                next_index += _draw_skipped_count(self.run.manifest.recipe.program)
-            if reserve_indexes:
-                next_index = self._reserve_range(next_index, invite_count, reserve_indexes)
+            stored = self._read_counters()
+            next_index = max(stored.invite_count, used.invite_count if used else 0)
             last_number = max(stored.order_count, used.order_count if used else 0)
             if signs_order:
                 # A restore can leave no trace, and the order files from before it stay valid.
@@ -364,11 +313,6 @@ class Owner:
                     )
             new = _Counters(next_index + invite_count, last_number)
             write_record_file(self._counters_path, "counters", new)
-            identity = _identify_file(self._counters_path) if used or not may_be_restored else ""
-            record = _InviteCount(new.invite_count, identity)
-            write_record_file(directory.invite_count_path, "invite-count", record)
-            identity = _identify_file(directory.invite_count_path)
-            write_record_file(directory.invite_identity_path, "identity", identity)
         return new
 
 

@@ -58,34 +58,6 @@ class ClaimReply(Reply, frozen=True):
     invite: Signed[Invite]
 
 
-class IssuedInvites(Statement, frozen=True):
-    DOMAIN = "issued-invites"
-
-    # One more than the highest participant index that the owner has invited.
-    invite_count: Unsigned
-
-
-class IssuedInvitesMessage(Message, frozen=True):
-    issued: Signed[IssuedInvites]
-    # Reserves the indexes from this one up to the count, unless the stored count is above it.
-    first_index: Unsigned | None = None
-
-
-class InviteCountReply(Message, frozen=True):
-    issued: Signed[IssuedInvites]
-    is_reservation_refused: bool = False
-    is_run_complete: bool = False
-    # The run is complete, and its ledger names a successor.
-    is_handed_over: bool = False
-
-
-EXCHANGE_INVITE_COUNT = Endpoint(
-    "exchange_invite_count",
-    IssuedInvitesMessage,
-    InviteCountReply,
-    "Store the owner's invite count on this replica, and obtain the highest one that it has.",
-    Route(NodeRole.REPLICA, "POST", "/v1/invite-count"),
-)
 CLAIM_INVITE = Endpoint(
     "claim_invite",
     ClaimRequest,

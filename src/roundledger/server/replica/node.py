@@ -26,7 +26,6 @@ from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
-from roundledger.server.replica.api.invite_counts import InviteCountService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
@@ -142,7 +141,6 @@ class Replica:
             self.log, applier, history, self._liveness.presence, voided
         )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
-        self._invite_counts = InviteCountService(context.disk, self.state)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
@@ -311,7 +309,6 @@ class Replica:
         self._notices.bind_endpoints(self.service)
         self._witnesses.bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
-        self._invite_counts.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)

@@ -1,4 +1,4 @@
-"""Answers the endpoints of `protocol.api.ownership`, except for the invite count."""
+"""Answers the endpoints of `protocol.api.ownership`."""
 
 from bisect import bisect_right
 from functools import cached_property
@@ -49,9 +49,7 @@ class OwnershipService:
         await self._applier.synchronize()
         await self._applier.prepare_read(request)
         state = self._state
-        invite_count = self._applier.memoize(
-            "invite_count", lambda: 1 + max([-1, *state.participants, *state.revocations])
-        )
+        invite_count = max(state.next_participant_index, 1 + max(state.revocations, default=-1))
         order_count = state.orders[-1].body.sequence_number if state.orders else 0
         return ownership.UsedNumbers(state.position, invite_count, order_count)
 
