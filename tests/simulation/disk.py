@@ -92,7 +92,8 @@ class MemoryDisk:
         self.after_removal = None
         self.write_count = 0
         self.boot_count = 0
-        self._copy_count = 0
+        # It stands for the change time of every file.
+        self.copy_count = 0
         self._inodes = {}
 
     def open_file(self, name, *, create=False, is_cached=True):
@@ -123,7 +124,7 @@ class MemoryDisk:
 
     def get_change_time_ns(self, name):
         self._get_inode(name)
-        return self._copy_count
+        return self.copy_count
 
     def get_free_bytes(self):
         return max(0, self.capacity_bytes - self.get_used_bytes())
@@ -165,7 +166,7 @@ class MemoryDisk:
 
     def restore_image(self, image, *, is_file_copy=False):
         """Unless `is_file_copy`, this is a snapshot of the volume, which keeps the change times."""
-        self._copy_count += is_file_copy
+        self.copy_count += is_file_copy
         self._inodes = {name: _Inode(content) for name, content in image.items()}
         self.boot_count += 1
 

@@ -21,6 +21,7 @@ from tests.simulation.owner_orders import (
 )
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_parent
+from tests.simulation.restores import move_run, restore_backup, take_backup
 from tests.simulation.workload import amend_timing
 
 
@@ -31,6 +32,8 @@ class Feature(NamedTuple):
     adjust_configuration: Callable = lambda configuration, random: configuration
     # If set, this coroutine function replaces the faults and the checks that follow them.
     check_run: Callable | None = None
+    # If set, this coroutine function runs once the faults have ended.
+    continue_run: Callable | None = None
     # If set, this coroutine function runs once the run is complete.
     finish_run: Callable | None = None
 
@@ -93,6 +96,7 @@ FEATURES = {
         1, (take_data_down, withdraw_rounds, redeem_invite, order_probation), _read_data
     ),
     "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
+    "restores": Feature(1, (take_backup,), continue_run=move_run, finish_run=restore_backup),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
 }

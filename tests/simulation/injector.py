@@ -112,4 +112,6 @@ class FaultInjector:
             self.record_fault(kind, name)
             self.kill_processes([name], loses_power=True)
             self.durability.record_data_loss(name)
-            self.simulation.disks[name].restore_image(image)
+            # The count alternates the two kinds of restore without a draw.
+            is_file_copy = bool(self.simulation.monitor.counts[kind] % 2)
+            self.simulation.disks[name].restore_image(image, is_file_copy=is_file_copy)

@@ -68,6 +68,9 @@ class Scenario:
             await audit_unassigned(self._injector)
         # A replica that has not rejoined cannot stand in for one that fails next.
         await simulation.wait_until_healthy(self._find_inactive_replica, "progress")
+        if self._feature.continue_run:
+            await self._feature.continue_run(simulation)
+            await simulation.wait_until_healthy(self._find_inactive_replica, "progress")
         with ExitStack() as lasting_faults:
             if random.random() < 0.4:
                 lasting_faults.enter_context(disable_minority(self._injector))

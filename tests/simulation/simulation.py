@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from roundledger.client.certificate_store import CertificateStore
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_STATUS
@@ -92,6 +93,8 @@ class Simulation(SimulatedCluster):
             for index, plan in plans
             for process_index in range(plan.process_count)
         }
+        self.certificate_stores = {name: CertificateStore() for name in self.participant_indexes}
+        self.backup = None
         # The nodes of a machine that is gone for good.
         self.destroyed_names = []
         self._owner_session = self.create_session("owner")
@@ -159,6 +162,8 @@ class Simulation(SimulatedCluster):
             self.participants_by_name[name] = self.start_participant(
                 index, behaviors=(PaceDevice(plan.compute_ms), *plan.behaviors), name=name, **roles
             )
+            resources = self.participants_by_name[name].resources
+            resources.certificate_store = self.certificate_stores[name]
             return
         try:
             self.start_node(name)
