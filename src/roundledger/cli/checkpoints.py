@@ -117,9 +117,9 @@ def sample_text(
     checkpoint: Annotated[Path, typer.Argument(help="A checkpoint from `fetch`.")],
     prompt: Annotated[str, typer.Option(help="The text to continue.")] = "",
     length: Annotated[
-        int, typer.Option(min=1, max=MAX_GENERATED_BYTES, help="The number of bytes to sample.")
+        int, typer.Option(min=1, max=MAX_GENERATED_BYTES, help="Bytes, or a Llama's tokens.")
     ] = 400,
-    temperature: Annotated[float, typer.Option(help="0 always takes the likeliest byte.")] = 0.7,
+    temperature: Annotated[float, typer.Option(help="0 always takes the likeliest one.")] = 0.7,
     seed: Annotated[int, typer.Option(min=0, help="The same seed gives the same text.")] = 0,
     as_json: JsonOption = False,
 ) -> None:
@@ -128,6 +128,7 @@ def sample_text(
     from roundledger.verify.generation import generate_text
 
     loaded, prompt_bytes = load_checkpoint(checkpoint, owner_key=None), os.fsencode(prompt)
-    sample = generate_text(loaded, prompt_bytes, length, temperature, seed)
+    directory = checkpoint if checkpoint.is_dir() else checkpoint.parent
+    sample = generate_text(loaded, prompt_bytes, length, temperature, seed, directory)
     text = (prompt_bytes + sample).decode(errors="replace")
     print_report({"text": text}, *text.split("\n"), as_json=as_json)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import ModelFile, Recipe
 from roundledger.storage.local_files import (
     MAX_RECORD_FILE_BYTES,
     list_visible_paths,
@@ -53,6 +53,15 @@ def write_checkpoint_directory(
             write_proof_file(staging_path / CERTIFICATE_NAME, evidence)
 
 
+def read_model_file(directory: Path, file: ModelFile) -> bytes:
+    if not (path := require_regular_file(directory / file.name)).exists():
+        raise VerificationError(f"{path} is missing")
+    is_same_size = path.stat().st_size == file.byte_count
+    if not is_same_size or hash_object(data := read_file(path, file.byte_count)) != file.digest:
+        raise VerificationError(f"{path} is not the file that the run's manifest names")
+    return data
+
+
 def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
     """Raise if a file says something else than `loaded`, or is not one that `fetch` writes."""
     # Frameworks also load adapters, other weights, tokens, chat templates and code that they find.
@@ -64,11 +73,7 @@ def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
         )
     for file in loaded.run.manifest.recipe.files:
         # Frameworks substitute defaults for a missing file, so these are all required.
-        if not (path := require_regular_file(directory / file.name)).exists():
-            raise VerificationError(f"{path} is missing")
-        is_same_size = path.stat().st_size == file.byte_count
-        if not is_same_size or hash_object(read_file(path, file.byte_count)) != file.digest:
-            raise VerificationError(f"{path} is not the file that the run's manifest names")
+        read_model_file(directory, file)
     proof_path = require_regular_file(directory / CERTIFICATE_NAME)
     expected = CertificateEvidence(loaded.get_certificate().certificate)
     if proof_path.exists() and read_proof_file(proof_path) != expected:

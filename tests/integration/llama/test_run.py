@@ -7,7 +7,10 @@ import sys
 from argparse import Namespace
 
 import pytest
+import torch
 from msgspec.structs import replace
+from tokenizers import Tokenizer
+from transformers import LlamaForCausalLM
 
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
@@ -30,6 +33,18 @@ def test_run_learns_convicts_at_one_tile_and_replays(finished_run):
     assert list(result["convictions"]) == [0]
     assert "multiply_matrices" in result["convictions"][0]
     assert result["replayed_rounds"] == 4
+
+
+def test_generate_continues_a_prompt_as_transformers_does(finished_run):
+    path, prompt = finished_run[0] / "checkpoint", "The class of an"
+    tokenizer = Tokenizer.from_file(str(path / "tokenizer.json"))
+    tokens = torch.tensor([[0, *tokenizer.encode(prompt).ids]])
+    expected = LlamaForCausalLM.from_pretrained(path).generate(tokens, max_new_tokens=30)
+    options = "--prompt", prompt, "--temperature", 0, "--length"
+    text = run_json("generate", path, *options, 30)["text"]
+    assert text == tokenizer.decode(expected[0].tolist()) != prompt
+    # Beyond the context of 128 tokens.
+    assert run_json("generate", path / "model.safetensors", *options, 200)["text"][:20] == text[:20]
 
 
 def test_verifying_a_checkpoint_imports_neither_pytorch_nor_the_program(finished_run):
