@@ -1,7 +1,7 @@
 """A volunteer follows any sequence of hand-overs, with nothing but its key files."""
 
 import asyncio
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client import node_urls, succession, volunteer
-from roundledger.client.events import ProgressChanged
 from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import (
     create_key,
@@ -20,7 +19,6 @@ from roundledger.client.state_directory import (
     read_key,
 )
 from roundledger.protocol.api.ownership import CLAIM_INVITE
-from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -64,7 +62,6 @@ class Servers:
         self.sign_invite = lambda run: KEYED_RUN.owner_key.sign(run.run_id, INVITE.body)
         self.failures = []
         self.training_runs = []
-        self.paused_runs = []
         self.closings = []
 
     @asynccontextmanager
@@ -83,10 +80,7 @@ class Servers:
 
         session = Mock(select_replica=select_replica, pause_count=0, min_hedge_ms=1)
         session.call_replica = AsyncMock(return_value=Mock(closings=self.closings))
-        status = SimpleNamespace(
-            is_run_complete=run not in self.training_runs,
-            waiting_for=Blocker("paused", "") if run in self.paused_runs else None,
-        )
+        status = SimpleNamespace(is_run_complete=run not in self.training_runs)
         fetch_status = AsyncMock(return_value=status)
         yield Mock(
             run=run, session=session, published_urls={}, reached_url="", fetch_status=fetch_status
@@ -202,27 +196,11 @@ def test_running_volunteer_follows_a_successor_at_its_run_s_own_urls(servers, mo
     assert servers.find_latest_run() == SECOND.run_id
 
 
-@pytest.mark.parametrize("has_successor_nodes", [False, True])
-def test_start_returns_to_a_restored_run_only_without_its_successor(servers, has_successor_nodes):
-    servers.follow_successor()
-    servers.training_runs, servers.runs[URL_B] = [OLD_RUN, FIRST], has_successor_nodes and FIRST
-    assert servers.join_run() == (FIRST if has_successor_nodes else OLD_RUN).run_id
-    servers.runs[URL_B] = FIRST
-    assert servers.join_run() == FIRST.run_id
-
-
-@pytest.mark.parametrize(
-    ("initial_runs", "later_runs", "is_left"),
-    [
-        ({URL_B: FIRST}, {URL_A: OLD_RUN}, True),
-        ({URL_A: OLD_RUN}, {URL_B: FIRST}, True),
-        ({URL_B: FIRST}, {URL_A: OLD_RUN, URL_B: FIRST}, False),
-        ({URL_A: OLD_RUN}, {}, False),
-    ],
-)
-def test_running_volunteer_leaves_only_an_unreachable_run_for_one_that_trains(
-    servers, monkeypatch, initial_runs, later_runs, is_left
+@pytest.mark.parametrize("later_runs", [{URL_A: OLD_RUN}, {URL_A: OLD_RUN, URL_B: FIRST}, {}])
+def test_volunteer_never_returns_to_a_copy_of_a_run_that_was_handed_over(
+    servers, monkeypatch, later_runs
 ):
+    """Such a copy serves only reads, or else forks the run."""
     monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
 
     def replace_runs():
@@ -230,61 +208,28 @@ def test_running_volunteer_leaves_only_an_unreachable_run_for_one_that_trains(
         create.call_args.kwargs["on_event"](volunteer.RequestFailed("no reply"))
 
     servers.follow_successor()
-    servers.training_runs, servers.runs = [OLD_RUN, FIRST], initial_runs
-    with pytest.raises(succession.SuccessorReplacedError) if is_left else nullcontext():
-        servers.join_run(60, replace_runs)
+    servers.training_runs = [OLD_RUN, FIRST]
+    servers.join_run(60, replace_runs)
+    assert servers.find_latest_run() == FIRST.run_id
+
+
+def test_running_volunteer_follows_the_restore_of_a_run_that_was_handed_over(servers, monkeypatch):
+    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
+
+    def restore_run():
+        servers.runs = {URL_A: SECOND}
+        create.call_args.kwargs["on_event"](volunteer.RequestFailed("no reply"))
+
+    servers.follow_successor()
+    with pytest.raises(succession.SuccessorReplacedError):
+        servers.join_run(90, restore_run)
+    assert servers.find_latest_run() == SECOND.run_id
 
 
 def test_wait_for_a_successor_ends_once_a_restore_has_undone_the_hand_over(servers):
     servers.runs, servers.training_runs = {URL_A: OLD_RUN}, [OLD_RUN]
     assert servers.follow_successor()
     assert servers.join_run() == OLD_RUN.run_id
-
-
-def test_volunteer_returns_from_a_restored_run_once_its_successor_answers(servers):
-    servers.follow_successor()
-    servers.training_runs, servers.runs = [OLD_RUN, FIRST], {URL_A: OLD_RUN}
-    with pytest.raises(succession.OtherRunActiveError):
-        servers.join_run(30, lambda: servers.runs.update({URL_B: FIRST}))
-    assert servers.join_run() == FIRST.run_id
-
-
-def test_paused_successor_takes_no_volunteer_from_a_restored_run_that_trains(servers):
-    servers.follow_successor()
-    servers.training_runs, servers.paused_runs = [OLD_RUN, FIRST], [FIRST]
-    servers.runs = {URL_A: OLD_RUN}
-    assert servers.join_run(30, lambda: servers.runs.update({URL_B: FIRST})) == OLD_RUN.run_id
-    assert servers.join_run(30) == OLD_RUN.run_id
-    with pytest.raises(succession.OtherRunActiveError):
-        servers.join_run(30, servers.paused_runs.clear)
-    assert servers.join_run(30) == FIRST.run_id
-    servers.paused_runs = [OLD_RUN, FIRST]
-    assert servers.join_run(30) == FIRST.run_id
-
-
-def test_volunteer_returns_from_a_paused_successor_after_an_outage_of_the_restored_run(servers):
-    def end_outage_later():
-        asyncio.get_running_loop().call_later(30, servers.runs.update, {URL_A: OLD_RUN})
-
-    servers.follow_successor()
-    servers.training_runs, servers.paused_runs = [OLD_RUN, FIRST], [FIRST]
-    servers.runs = {URL_B: FIRST}
-    with pytest.raises(succession.OtherRunActiveError, match=f"for run {OLD_RUN.run_id.hex()}"):
-        servers.join_run(70, end_outage_later)
-
-
-def test_pause_of_a_successor_returns_its_volunteer_to_a_restored_run(servers, monkeypatch):
-    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
-
-    def pause_successor():
-        servers.paused_runs = [FIRST]
-        event = ProgressChanged(0, None, 0, 0, False, "the owner has paused the run")
-        create.call_args.kwargs["on_event"](event)
-
-    servers.follow_successor()
-    servers.training_runs = [OLD_RUN, FIRST]
-    with pytest.raises(succession.OtherRunActiveError, match=f"for run {OLD_RUN.run_id.hex()}"):
-        servers.join_run(30, pause_successor)
 
 
 def test_start_follows_a_new_hand_over_of_an_earlier_ancestor(servers):

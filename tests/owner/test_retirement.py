@@ -54,6 +54,7 @@ def test_successor_needs_no_servers_of_a_retired_parent(tmp_path):
                 run_id = run_json("hand-over", old, new)["run_id"]
             successor.enter_context(start_nodes(new))
             assert run_json("retire", old)["successor_run_id"] == run_id
+        run_json("submit", new, old / CLOSING_NAME)
         with start_volunteer(new, "next-host"):
             wait_for_status(new, lambda status: status["final_round"])
             options = "--fully-verified", "--output", tmp_path / "checkpoint"

@@ -188,7 +188,7 @@ async def _check_recommended_round(session: Session, action: Action) -> None:
 
 def submit_order_file(
     directory: RunDirectoryArgument,
-    order_file: Annotated[Path, typer.Argument(help="A file that --output wrote.")],
+    order_file: Annotated[Path, typer.Argument(help="A file that --output or `retire` wrote.")],
     sign_again: Annotated[
         bool,
         typer.Option("--sign-again", help="Complete a superseded file. Needs the owner's key."),
@@ -196,6 +196,7 @@ def submit_order_file(
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
+    from roundledger.client.state_directory import read_record_kind
     from roundledger.owner.amendments import check_remaining_rate
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.orders import submit_signed_orders
@@ -206,7 +207,11 @@ def submit_order_file(
         read_order_fingerprints,
         read_order_revocations,
     )
+    from roundledger.storage.closing_files import CLOSING_KIND
 
+    if read_record_kind(order_file) == CLOSING_KIND:
+        _submit_closing(RunDirectory(directory), order_file, as_json)
+        return
     orders = read_order_file(order_file, RunDirectory(directory).read_run())
     run_directory = RunDirectory(directory, read_order_revocations(order_file))
     owner = Owner(directory) if sign_again else None
@@ -224,6 +229,16 @@ def submit_order_file(
         return renumbering.orders
 
     _submit_and_report(run_directory, submit_file, as_json, read_order_fingerprints(order_file))
+
+
+def _submit_closing(directory: RunDirectory, path: Path, as_json: bool) -> None:
+    from roundledger.protocol.api.related_runs import SUBMIT_CLOSING, ClosingRequest
+    from roundledger.storage.closing_files import read_closing_file
+
+    request = ClosingRequest(read_closing_file(path))
+    reply = query_cluster(directory, lambda session: session.call_replica(SUBMIT_CLOSING, request))
+    report = {"orders": [], "position": reply.position}
+    print_report(report, "The closing statement is in the ledger.", as_json=as_json)
 
 
 async def _check_removals(

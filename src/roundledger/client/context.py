@@ -16,6 +16,7 @@ from roundledger.client.lineage import Version
 from roundledger.client.runner import SlotRunner
 from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS, Session
 from roundledger.client.transfers import Downloader
+from roundledger.client.verdict_reports import VerdictReports
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.audits import SlotResult
@@ -90,6 +91,7 @@ class RunResources:
         self.exclusions = KnownExclusions(run.manifest.format_version)
         # Unless a caller sets this, its participants fetch no certificates.
         self.certificate_store: CertificateStore | None = None
+        self.verdict_reports: VerdictReports | None = None
         self.weights_cache = weights_cache or WeightsCache(recipe)
 
     async def compute_initial_stripe(self, stripe_index: int) -> None:

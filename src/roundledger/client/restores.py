@@ -40,7 +40,7 @@ class RestoreWatcher:
         self._renewal = asyncio.Event()
         self._host_count = 1
         # The epoch and the final round of the latest duties.
-        self._progress = 0, 0
+        self._progress: tuple[int, int] | None = None
         self._context = context
         self._exclusions = context.resources.exclusions
         self._position_check = asyncio.Event()
@@ -102,6 +102,9 @@ class RestoreWatcher:
         shared = self._context.session
         while True:
             await self._renewal.wait()
+            if reports := self._context.resources.verdict_reports:
+                with suppress(RequestError):  # The next renewal repeats it.
+                    await reports.submit_earlier_reports(self._create_session(RENEWAL_TIMEOUT_MS))
             mean_ms = RENEWAL_INTERVAL_MS_PER_HOST * self._host_count
             await asyncio.sleep(shared.random.uniform(0, 2 * mean_ms) / 1000)
             self._renewal.clear()
@@ -115,6 +118,8 @@ class RestoreWatcher:
     async def _renew_certificate(self, session: Session) -> None:
         store = self._context.resources.certificate_store
         if store and not await self._present_certificate(session):
+            if reports := self._context.resources.verdict_reports:
+                await reports.renew_report(session)
             reply = await session.call_replica(GET_CERTIFICATE, CertificateRead())
             await store.keep_if_newer(reply.certificate)
 

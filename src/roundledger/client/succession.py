@@ -24,7 +24,6 @@ from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
-from roundledger.protocol.api.reads import Status
 from roundledger.protocol.api.related_runs import GET_CLOSINGS
 from roundledger.protocol.closing import verify_closing
 from roundledger.protocol.digests import Digest
@@ -44,17 +43,7 @@ REPLACEMENT_CHECK_INTERVAL_MS = 10_000
 
 
 class SuccessorReplacedError(RoundledgerError):
-    """The owner has repeated the hand-over. The next `join_run` joins the new successor."""
-
-
-class OtherRunActiveError(SuccessorReplacedError):
-    """The volunteer's run is unreachable, paused or superseded, and another of its runs trains."""
-
-    def __init__(self, left_run_id: Digest, run_id: Digest) -> None:
-        super().__init__(
-            f"leaving run {left_run_id.hex()} for run {run_id.hex()}, which is not complete"
-        )
-        self.run_id = run_id
+    """The owner has restored a run or repeated a hand-over. `join_run` joins the new run."""
 
 
 async def follow_successor(
@@ -137,100 +126,59 @@ async def _read_handover(invitation: Invitation, state_directory: Path) -> HandO
 
 
 class SuccessorWatcher:
-    """Looks for the volunteer's run elsewhere, when `current`, one of `invitations`, fails."""
+    """Looks for the volunteer's run elsewhere, when the last of `invitations` fails."""
 
     def __init__(
         self,
         state_directory: Path,
         invitations: list[Invitation],
-        current: Invitation,
         on_retry: Callable[[Exception], None],
     ) -> None:
         self.check_requested = asyncio.Event()
         self.has_run_answered = False
         self._state_directory = state_directory
-        self._current = current
+        self._invitations = invitations
+        self._current = invitations[-1]
+        self._predecessor = invitations[-2] if len(invitations) > 1 else None
         self._on_retry = on_retry
-        index = invitations.index(current)
-        self._earlier, self._later = invitations[:index], invitations[index + 1 :]
-        self._predecessor = invitations[index - 1] if index else None
 
     async def run(self, *, is_failing: bool = False) -> NoReturn:
-        """Raise `SuccessorReplacedError` once another run has taken the place of `current`."""
+        """Raise `SuccessorReplacedError` once another run has taken the place of the last one."""
         while True:
-            # A restored predecessor answers, so no failure would lead back to its successor.
-            if not (is_failing or self._later):
+            if not is_failing:
                 await self.check_requested.wait()
             self.has_run_answered = False
             await asyncio.sleep(REPLACEMENT_CHECK_INTERVAL_MS / 1000)
             self.check_requested.clear()
             await self._check_predecessor()
-            await self._check_other_runs()
-            await self.check_pause()
             if not self.has_run_answered:  # A fleet's new connections would prolong an overload.
                 await self._check_own_urls()
+                await self._check_earlier_runs()
 
     async def check_urls(self) -> None:
         """Raise the same if the run's own URLs, which serve another run, lead to a successor."""
         await self._check_predecessor()
         await self._check_own_urls()
-        await self._check_other_runs()
+        await self._check_earlier_runs()
 
     async def _check_own_urls(self) -> None:
         own_urls = await _build_own_handover(self._current, self._state_directory)
         parents = filter(None, (self._current, self._predecessor))
         await run_concurrently(self._switch_run(item, own_urls, self._current) for item in parents)
 
-    async def check_pause(self) -> None:
-        """Raise the same if the run is paused, while a restore lets an earlier one train."""
-        status = await self._fetch_status(self._current) if self._earlier else None
-        if status and _is_paused(status):
-            self.check_requested.set()  # An earlier run may only have an outage.
-            for invitation in reversed(self._earlier):
-                await self._leave_for_training_run(invitation, accepts_pause=False)
-
-    async def _check_other_runs(self) -> None:
-        """A run that was restored from before its hand-over trains again, and names no successor.
-
-        Nothing is saved, because the successor may only have an outage.
-        """
-        if not (self._earlier or self._later):
+    async def _check_earlier_runs(self) -> None:
+        """The owner may have restored one of them, or have handed it over again."""
+        if not self._predecessor:
             return
-        status = await self._fetch_status(self._current)
-        is_idle = not status or _is_paused(status) or status.is_run_complete
-        for invitation in reversed(self._later):
-            await self._leave_for_training_run(invitation, accepts_pause=is_idle)
-        if status or not self._earlier:
-            return
-        # Replicas without a quorum have no status, but show that the run still exists.
         with suppress(RoundledgerError):
             async with _connect_saved_run(self._current, self._state_directory):
                 return
-        for parent, child in reversed(list(pairwise((*self._earlier, self._current)))):
-            # The owner may have restored that run, which gives its successor the same URLs.
+        for parent, child in reversed(list(pairwise(self._invitations))):
             own_urls = await _build_own_handover(parent, self._state_directory)
             await self._switch_run(parent, own_urls, child)
-            is_complete = await self._leave_for_training_run(parent)
-            is_unasked = is_complete and parent != self._predecessor
+            is_unasked = parent != self._predecessor
             if is_unasked and (handover := await fetch_handover(parent, self._state_directory)):
                 await self._switch_run(parent, handover, child)
-
-    async def _fetch_status(self, invitation: Invitation) -> Status | None:
-        with suppress(RoundledgerError):
-            await _load_key(self._state_directory, invitation)
-            async with _connect_saved_run(invitation, self._state_directory) as connection:
-                return await connection.fetch_status()
-        return None
-
-    async def _leave_for_training_run(
-        self, invitation: Invitation, *, accepts_pause: bool = True
-    ) -> bool:
-        """Raise `OtherRunActiveError` if that run is not complete. Return whether it answered."""
-        if not (status := await self._fetch_status(invitation)):
-            return False
-        if not status.is_run_complete and (accepts_pause or not _is_paused(status)):
-            raise OtherRunActiveError(self._current.run_id, invitation.run_id)
-        return True
 
     async def _check_predecessor(self) -> None:
         parent = self._predecessor
@@ -259,10 +207,6 @@ async def _read_replica_urls(invitation: Invitation, state_directory: Path) -> l
 async def _build_own_handover(invitation: Invitation, state_directory: Path) -> HandOver:
     urls = await _read_replica_urls(invitation, state_directory)
     return HandOver(tuple(urls), system_roots=invitation.system_roots)
-
-
-def _is_paused(status: Status) -> bool:
-    return status.waiting_for is not None and status.waiting_for.code in ("paused", "diverged")
 
 
 async def _load_key(state_directory: Path, invitation: Invitation) -> SigningKey:

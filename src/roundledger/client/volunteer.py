@@ -43,12 +43,12 @@ from roundledger.client.state_directory import (
     select_invitation,
 )
 from roundledger.client.succession import (
-    OtherRunActiveError,
     SuccessorReplacedError,
     SuccessorWatcher,
     fetch_handover,
     follow_successor,
 )
+from roundledger.client.verdict_reports import VerdictReports
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
@@ -211,12 +211,10 @@ async def join_run(
                 watcher.check_requested.set()
             elif isinstance(event, ProgressChanged):
                 watcher.has_run_answered = True
-                # Duties carry only the blocker's message. The watcher reads its code.
-                if "paused" in (event.waiting_for or ""):
-                    watcher.check_requested.set()
             on_event(event)
 
         resources.certificate_store = CertificateStore(key_path.with_suffix(".certificate"))
+        resources.verdict_reports = VerdictReports(run, key_path)
         files = WeightsFiles(FileDisk(state_directory), resources)
         await files.restore_stripes()
         async with transport, TaskScope() as scope:
@@ -250,16 +248,14 @@ async def _locate_run(
     run_id: Digest | None,
     on_event: Callable[[ParticipantEvent], None],
 ) -> _Location:
-    selected_id = run_id
     while True:
         invitations = await asyncio.to_thread(list_invitations, state_directory, first_invitation)
         await asyncio.to_thread(repair_links, state_directory, invitations)
-        invitation = select_invitation(invitations, selected_id)
+        invitation = select_invitation(invitations, run_id)
         candidates = [invitation] if run_id else invitations
         watcher = SuccessorWatcher(
             state_directory,
             candidates,
-            invitation,
             lambda error: on_event(RequestFailed(str(error))),
         )
         key_path = get_key_path(state_directory, invitation)
@@ -276,10 +272,10 @@ async def _locate_run(
                 if not run_id:
                     await watcher.check_urls()
                 raise
-            await watcher.check_pause()
             return _Location(invitation, saved_key, watcher, *result)
-        except SuccessorReplacedError as error:
-            selected_id = error.run_id if isinstance(error, OtherRunActiveError) else None
+        except SuccessorReplacedError:
+            if run_id:  # That run is gone, and `run_id` admits no other.
+                raise
 
 
 async def _follow_handover(
