@@ -12,10 +12,11 @@ import msgspec
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from roundledger.network.http_mapping import MESSAGEPACK_TYPE
+from roundledger.network.http_mapping import MESSAGEPACK_TYPE, VERSION_HEADER
 from roundledger.network.openapi import OPENAPI_PATH, list_public_endpoints
 from roundledger.protocol.api import participation, stripes
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.versions import PROTOCOL_VERSION
 from tests.network.support import build_request, send_raw_request
 from tests.support.commands import create_small_run, start_cluster, wait_for_status
 from tests.support.documentation import ROOT
@@ -42,6 +43,7 @@ class RunningCluster:
         return json.loads(self.send_request(role, "GET", target).body)
 
     def post_body(self, endpoint, body, headers=None):
+        headers = {VERSION_HEADER: PROTOCOL_VERSION, **(headers or {})}
         response = self.send_request(
             endpoint.route.role or "referee", "POST", endpoint.route.path, headers, body
         )

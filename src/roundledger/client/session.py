@@ -22,6 +22,7 @@ from roundledger.protocol.replies import (
     InProgressError,
     NotFoundError,
     Position,
+    QueuedError,
     RequestError,
     UnavailableError,
 )
@@ -447,6 +448,9 @@ class _Call(Generic[RequestT, ReplyT]):
 
     def _handle_failure(self, node_name: str, error: Exception) -> None:
         """Schedule the next attempt, or raise if no attempt can succeed."""
+        if isinstance(error, QueuedError):
+            self._continue_waiting(node_name, error)
+            return
         if isinstance(error, InProgressError):
             if self._failed_preparations.count(node_name) < MAX_FAILED_PREPARATIONS:
                 self._continue_waiting(node_name, error)
@@ -480,10 +484,11 @@ class _Call(Generic[RequestT, ReplyT]):
         if self._not_found_error and is_decided:
             raise self._not_found_error
 
-    def _continue_waiting(self, node_name: str, error: InProgressError) -> None:
+    def _continue_waiting(self, node_name: str, error: UnavailableError) -> None:
         """The node works on the request, so the retry timeout starts again."""
         self._silence_start_ms = self._next_attempt_ms = now_ms = get_monotonic_ms()
-        self._first_failure_ms, self._idle_nodes[node_name] = None, now_ms + MIN_BACKOFF_MS
+        delay_ms = (error.retry_after_ms or MIN_BACKOFF_MS) * self._session.random.uniform(1, 1.5)
+        self._first_failure_ms, self._idle_nodes[node_name] = None, now_ms + delay_ms
         self._nodes_without_failure.add(node_name)
         self._preparing_names.add(node_name)
         if self._session.on_retry:

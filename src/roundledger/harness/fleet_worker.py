@@ -29,6 +29,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rpc import Transport
+from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.registry import load_program
 
@@ -90,6 +91,9 @@ class FleetWorker:
         transport = HttpTransport(
             self._setup.node_urls,
             spec.invitation.trust,
+            credential=format_credential(
+                spec.invitation.run_id, spec.participant_index, spec.derive_signing_key()
+            ),
             upload_bytes_per_second=spec.upload_bytes_per_second,
             download_bytes_per_second=spec.download_bytes_per_second,
         )

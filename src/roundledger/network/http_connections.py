@@ -17,12 +17,15 @@ from roundledger.network.http_stream import (
     MalformedHttpError,
     allocate_buffer,
 )
+from roundledger.network.link_scheduler import Flow, LinkScheduler
 from roundledger.network.listener import ConnectionPermit
 from roundledger.network.reply_reserve import ReplyReserve
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
+from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Priority
 
 DEFAULT_RETRY_AFTER_MS = 1000
 # A request over the rate limit waits for the next second. Refusing it at once would cost as much
@@ -32,6 +35,10 @@ _RATE_WAIT_MS = 1500
 BUFFER_BYTES = 2048
 # Bodies up to this size have their own share, so that they never wait behind bulk transfers.
 SMALL_BODY_BYTES = 64 * 1024
+# A reply to a round's request up to this size never waits for the link.
+MAX_URGENT_BYTES = 16 * 1024
+# A backlog in the kernel is beyond any priority.
+MAX_PACED_UNSENT_BYTES = 32 * 1024
 # What an address's downloads may hold while other addresses have filled `max_download_bytes`.
 OVERFLOW_BYTES_PER_ADDRESS = 256 * 1024
 # Between these batches, the event loop serves other nodes and hands work to the disk.
@@ -62,8 +69,9 @@ class TrafficClass:
 class ClientLimits:
     """The state that all connections of one server share."""
 
-    def __init__(self, settings: HttpSettings) -> None:
+    def __init__(self, settings: HttpSettings, link: LinkScheduler) -> None:
         self.settings = settings
+        self.link = link
         self.connections: set[ClientConnection] = set()
         # By address: those between two requests, the longest idle first.
         self._idle_connections: dict[str, OrderedDict[ClientConnection, None]] = {}
@@ -142,7 +150,10 @@ class ClientConnection(HttpStream):
         self.deadline = math.inf
         self.method = self.target = b""
         self.traffic_class = limits.reader_traffic
+        # That of the response.
+        self.priority = Priority.STATUS
         self.has_sent_head = False
+        self._flow: Flow | None = None
         self._permit = permit
         self._handle_request = handle_request
         self._task: asyncio.Task[None] | None = None
@@ -232,6 +243,12 @@ class ClientConnection(HttpStream):
         self.deadline = math.inf
         return body
 
+    async def wait_for_link(self) -> None:
+        """Queue behind other large responses, or raise `QueuedError`. Call it before the head."""
+        link = self.limits.link
+        if self.method != b"HEAD" and link.is_paced(self.priority):
+            await link.wait_for_admission(self._get_flow(), self.priority)
+
     def send_response(
         self, status: int, header_lines: bytes, body: Buffer, body_bytes: int | None = None
     ) -> Awaitable[None]:
@@ -247,15 +264,30 @@ class ClientConnection(HttpStream):
 
     async def send_body(self, data: Buffer, head: bytes = b"") -> None:
         """Send `data` at the client's pace. A client below the minimum rate is disconnected."""
+        link = self.limits.link
+        is_urgent = self.priority is Priority.ROUND and len(data) <= MAX_URGENT_BYTES
+        is_paced = link.is_paced(self.priority) and not is_urgent
         while head or data:
+            chunk_bytes = WRITE_CHUNK_BYTES
+            if is_paced and data:
+                chunk_bytes = await link.acquire_bytes(self._get_flow(), self.priority, len(data))
             chunk, data = data, b""
-            if len(chunk) > WRITE_CHUNK_BYTES:
+            if len(chunk) > chunk_bytes:
                 view = memoryview(chunk)
-                chunk, data = view[:WRITE_CHUNK_BYTES], view[WRITE_CHUNK_BYTES:]
+                chunk, data = view[:chunk_bytes], view[chunk_bytes:]
+            link.charge_bytes(len(head) if is_paced else len(head) + len(chunk))
             self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)
             await self.write_buffers(head, chunk)
-            head = b""
-        self.deadline = math.inf
+            head, self.deadline = b"", math.inf
+
+    def _get_flow(self) -> Flow:
+        if self._flow is None:
+            if self.is_closing():
+                raise ConnectionResetError("the peer closed the connection")
+            tcp_socket = self.transport.get_extra_info("socket")
+            limit_unsent_bytes(tcp_socket, MAX_PACED_UNSENT_BYTES)
+            self._flow = Flow(self.address, tcp_socket)
+        return self._flow
 
     async def _serve_request(self) -> None:
         self.deadline = math.inf
@@ -264,6 +296,8 @@ class ClientConnection(HttpStream):
         except ConnectionError:
             self.abort()
         self._task = None
+        if self._flow:
+            self.limits.link.refund_credit(self._flow)
         if self.is_reusable:
             self.target, self.has_sent_head = b"", False
             self.expect_message()

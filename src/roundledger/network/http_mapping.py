@@ -17,7 +17,7 @@ MESSAGEPACK_TYPE = "application/vnd.msgpack"
 RUN_HEADER = "Roundledger-Run"
 # The client's `PROTOCOL_VERSION`. It is optional unless the route has `needs_version`.
 VERSION_HEADER = "Roundledger-Protocol"
-# The result of `format_credential`, on a request with a body. It is optional.
+# The result of `format_credential`, on a request with a body or for an object. It is optional.
 CREDENTIAL_HEADER = "Roundledger-Credential"
 # The fields of a `RangeRead` that travel in the `Range` header.
 RANGE_FIELDS = ("offset", "max_bytes")

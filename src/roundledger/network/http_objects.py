@@ -65,6 +65,7 @@ class ObjectReply:
             return
         if requested_range := await self._parse_range():
             self._is_partial, (self._start, self._stop) = True, requested_range
+        await self._connection.wait_for_link()
         while self._start < self._stop:
             try:
                 await self._send_next_segment()

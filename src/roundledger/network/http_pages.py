@@ -14,6 +14,7 @@ from roundledger.network.http_connections import (
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.encoding import convert_to_json, encode
+from roundledger.protocol.rpc import Priority
 
 _MESSAGEPACK_HEADERS = format_headers(
     {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
@@ -80,6 +81,8 @@ async def send_page(connection: ClientConnection, page: Page) -> None:
     if body_bytes <= SMALL_BODY_BYTES:
         share, limit_name = limits.small_body_share, "max_small_body_bytes"
         reserve = limits.small_reply_reserve
+    elif connection.priority is Priority.STATUS:
+        connection.priority = Priority.BULK
     is_counted = body_bytes > BUFFER_BYTES
     if is_counted and share.is_nearly_full():
         with reserve.hold_bytes(body_bytes, connection.abort):

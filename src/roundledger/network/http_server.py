@@ -32,6 +32,7 @@ from roundledger.network.http_mapping import (
 )
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
+from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.listener import Listener
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.network.settings import HttpSettings
@@ -39,6 +40,7 @@ from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
@@ -47,8 +49,8 @@ from roundledger.protocol.replies import (
     UnavailableError,
     WrongNodeError,
 )
-from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
-from roundledger.protocol.upload_credentials import KeyLookup, find_credential_signer
+from roundledger.protocol.rpc import Binding, Endpoint, Priority, Route, Service, caller_address
+from roundledger.protocol.upload_credentials import CredentialVerifier, KeyLookup
 from roundledger.protocol.versions import (
     PROTOCOL_VERSION,
     UNNAMED_PROTOCOL_VERSION,
@@ -91,13 +93,15 @@ class HttpServer:
         settings: HttpSettings,
         run_id: Digest | None = None,
         find_key: KeyLookup = lambda _: None,
+        link: LinkScheduler | None = None,
     ) -> None:
-        """`find_key` returns the key of a participant whose credential counts."""
-        self._run_id = run_id
-        self._find_key = find_key
+        """`find_key` returns the key of a participant whose credential counts.
+
+        `link` is shared with the node's other senders, and runs during `serve`.
+        """
         self._service = service
         self._run_id_hex = run_id and run_id.hex()
-        self._limits = ClientLimits(settings)
+        self._limits = ClientLimits(settings, link or LinkScheduler(settings.link_bytes_per_second))
         self._listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
@@ -105,6 +109,7 @@ class HttpServer:
             self._limits.evict_idle_connection,
         )
         self._encoder = ReplyEncoder()
+        self._credentials = CredentialVerifier(run_id, find_key) if run_id else None
         self._router: Router[_HandlerFactory] = Router()
         self._round_routes: Router[Route] = Router()
         self._public_routes: Router[Route] = Router()
@@ -130,6 +135,7 @@ class HttpServer:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._limits.run())
+                tasks.create_task(self._limits.link.run())
                 await self._listener.serve(listener, tls_context)
         finally:
             for connection in list(self._limits.connections):
@@ -149,6 +155,8 @@ class HttpServer:
         return {
             "roundledger_http_connections": self.count_connections(),
             "roundledger_http_refused_connections_total": self._listener.refused_count,
+            "roundledger_link_bytes_per_second": limits.link.bytes_per_second,
+            "roundledger_link_waiting_transfers": limits.link.count_waiting_transfers(),
             "roundledger_http_upload_bytes": limits.upload_share.used,
             "roundledger_http_download_bytes": sum(
                 traffic.download_share.used
@@ -164,6 +172,8 @@ class HttpServer:
         limits.counters["requests"] += 1
         caller_address.set(connection.address)
         connection.traffic_class = self._classify_request(connection)
+        is_round_traffic = connection.traffic_class is limits.round_traffic
+        connection.priority = Priority.ROUND if is_round_traffic else Priority.STATUS
         scheduler = connection.traffic_class.scheduler
         try:
             if not limits.request_share.try_acquire(connection.address):
@@ -227,6 +237,7 @@ class HttpServer:
         if connection.has_sent_head:
             connection.abort()  # A short body tells clients and caches to discard the response.
             return
+        connection.priority = Priority.ROUND  # An error is small, and has no turn to wait for.
         page = encode_reply(connection, error.build_reply(self._service.get_position()))
         if isinstance(error, UnavailableError):
             retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
@@ -253,6 +264,10 @@ class HttpServer:
             read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
             return self._service.dispatch(endpoint, read)
 
+        if self._find_sender_index(connection) is None:
+            connection.priority = Priority.BULK
+        elif connection.priority is not Priority.ROUND:
+            connection.priority = Priority.JOINING
         await ObjectReply(connection, request.digest, read_range).send()
 
     async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
@@ -292,9 +307,12 @@ class HttpServer:
                 share.release(holder, body_bytes)
         await send_page(connection, page)
 
-    def _identify_sender(self, connection: ClientConnection) -> str:
+    def _find_sender_index(self, connection: ClientConnection) -> ParticipantIndex | None:
         text = connection.get_header(_CREDENTIAL_HEADER_KEY)
-        index = find_credential_signer(self._run_id, text, self._find_key) if self._run_id else None
+        return self._credentials.find_signer(text) if text and self._credentials else None
+
+    def _identify_sender(self, connection: ClientConnection) -> str:
+        index = self._find_sender_index(connection)
         return connection.address if index is None else f"{BodyShare.KEY_PREFIX}{index}"
 
     async def _read_request(

@@ -184,7 +184,7 @@ class HttpTransport:
         method, target, headers, body = build_request(route, request)
         if self.run_id:
             headers[RUN_HEADER] = self.run_id.hex()
-        if self.credential and method == "POST":
+        if self.credential and (method == "POST" or route.immutable):
             headers[CREDENTIAL_HEADER] = self.credential
         try:
             async with exchange.timeout:

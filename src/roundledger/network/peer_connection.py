@@ -15,11 +15,13 @@ from enum import IntEnum
 from typing import cast
 
 from roundledger.network.http_stream import allocate_buffer, receive_buffer
+from roundledger.network.link_scheduler import Flow, LinkScheduler
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
 from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.rpc import Priority
 
 FRAME_HEADER = struct.Struct("<IQB")
 SMALL_MESSAGE_BYTES = 16 * 1024
@@ -82,7 +84,9 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._handshake: Handshake | None = handshake
         self._settings = settings
         self._silent_tick_count = 0
-        self._is_writing_paused = self._is_write_scheduled = False
+        self._is_write_scheduled = False
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
         self._outgoing: OrderedDict[int, tuple[FrameKind, deque[memoryview]]] = OrderedDict()
         self._incoming: dict[int, _IncomingMessage] = {}
         self._last_send_time = self._last_fragment_time = 0.0
@@ -95,6 +99,10 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
 
     def handle_sent(self, call_id: int) -> None:
         """Note that the last fragment of a large message has been written."""
+        return
+
+    def handle_announcement(self, message_bytes: int) -> None:
+        """Note that a large message is about to arrive."""
         return
 
     def send_message(
@@ -110,6 +118,28 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             self._transport.writelines([announcement])
             self._outgoing[call_id] = (kind, deque(memoryview(part) for part in (prefix, *body)))
             self._write_fragments()
+
+    async def send_paced_message(
+        self,
+        call_id: int,
+        kind: FrameKind,
+        body: Sequence[Buffer],
+        link: LinkScheduler,
+        peer_name: str,
+    ) -> None:
+        """Send a large message at the lowest priority. Others pass between its fragments."""
+        if self.close_reason is not None or self._transport.is_closing():
+            return
+        flow = Flow(peer_name, self._transport.get_extra_info("socket"))
+        rest, rest_bytes = deque(memoryview(part) for part in body), sum(map(len, body))
+        self._transport.writelines([FRAME_HEADER.pack(rest_bytes, call_id, FrameKind.ANNOUNCE)])
+        while rest_bytes and self.close_reason is None:
+            byte_count = await link.acquire_bytes(flow, Priority.BULK, rest_bytes)
+            rest_bytes -= byte_count
+            fragment = take_bytes(rest, byte_count)
+            self._write_frame(call_id, FrameKind.FRAGMENT if rest_bytes else kind, *fragment)
+            await self._is_writable.wait()
+        link.refund_credit(flow)
 
     def discard_message(self, call_id: int) -> None:
         """Stop sending a message, if a part of it is still queued."""
@@ -141,13 +171,14 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._outgoing.clear()
         self._incoming.clear()
         self._frame_remaining_bytes = 0
+        self._is_writable.set()
         self.handshake_finished.set()
 
     def pause_writing(self) -> None:
-        self._is_writing_paused = True
+        self._is_writable.clear()
 
     def resume_writing(self) -> None:
-        self._is_writing_paused = False
+        self._is_writable.set()
         self._write_fragments()
 
     def get_buffer(self, sizehint: int) -> memoryview:
@@ -194,6 +225,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         if kind == FrameKind.ANNOUNCE:
             self._incoming[call_id] = _IncomingMessage(size)
             self._last_fragment_time = self.loop.time()
+            self.handle_announcement(size)
             return
         if (message := self._incoming.get(call_id)) is None:
             message = self._incoming[call_id] = _IncomingMessage(min(size, SMALL_MESSAGE_BYTES))
@@ -243,7 +275,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
     def _write_fragments(self) -> None:
         written_bytes = 0
         while written_bytes < _MAX_BYTES_PER_ITERATION:
-            if self._is_writing_paused or self._is_write_scheduled or not self._outgoing:
+            if not self._is_writable.is_set() or self._is_write_scheduled or not self._outgoing:
                 return
             self._last_send_time = self.loop.time()
             call_id, (kind, rest) = next(iter(self._outgoing.items()))

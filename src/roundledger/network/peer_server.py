@@ -5,8 +5,9 @@ import logging
 import socket
 import ssl
 
+from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.listener import ConnectionPermit, Listener
-from roundledger.network.peer_connection import FrameKind, PeerConnection
+from roundledger.network.peer_connection import SMALL_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
 from roundledger.protocol.encoding import Buffer, decode, encode_buffers
@@ -16,7 +17,7 @@ from roundledger.protocol.replies import (
     RequestError,
     UnavailableError,
 )
-from roundledger.protocol.rpc import Service, authorize_caller
+from roundledger.protocol.rpc import Priority, Service, authorize_caller
 
 _MAX_NAME_BYTES = 64
 
@@ -24,7 +25,14 @@ logger = logging.getLogger(__name__)
 
 
 class PeerServer:
-    def __init__(self, service: Service, identity: PeerIdentity, settings: PeerSettings) -> None:
+    def __init__(
+        self,
+        service: Service,
+        identity: PeerIdentity,
+        settings: PeerSettings,
+        link: LinkScheduler | None = None,
+    ) -> None:
+        self.link = link or LinkScheduler()
         self._service = service
         self._identity = identity
         self._listener = Listener(
@@ -61,28 +69,35 @@ class PeerServer:
     async def _answer_request(
         self, connection: "_ServerConnection", call_id: int, data: memoryview
     ) -> None:
+        """Answer a message of an endpoint name, a zero byte, a priority and the encoded request."""
+        name = bytes(data[:_MAX_NAME_BYTES]).partition(b"\0")[0]
+        is_bulk = data[len(name) + 1 : len(name) + 2] == bytes([Priority.BULK])
+        caller_name = connection.handshake.peer_name
         try:
             kind, body = (
                 FrameKind.REPLY,
-                await self._dispatch_request(connection.handshake.peer_name, data),
+                await self._dispatch_request(
+                    caller_name, name.decode(errors="replace"), data[len(name) + 2 :]
+                ),
             )
         except RequestError as error:
-            kind, body = (
-                FrameKind.ERROR,
-                encode_buffers(error.build_reply(self._service.get_position())),
-            )
-        connection.send_message(call_id, kind, b"", body)
+            reply = error.build_reply(self._service.get_position())
+            kind, body = FrameKind.ERROR, encode_buffers(reply)
+        if (body_bytes := sum(map(len, body))) > SMALL_MESSAGE_BYTES and is_bulk:
+            await connection.send_paced_message(call_id, kind, body, self.link, caller_name)
+        else:
+            self.link.charge_bytes(body_bytes)
+            connection.send_message(call_id, kind, b"", body)
 
-    async def _dispatch_request(self, caller_name: str, data: memoryview) -> list[Buffer]:
-        """Answer a message that holds an endpoint name, a zero byte and the encoded request."""
-        encoded_name = bytes(data[:_MAX_NAME_BYTES]).partition(b"\0")[0]
-        name = encoded_name.decode(errors="replace")
+    async def _dispatch_request(
+        self, caller_name: str, name: str, data: memoryview
+    ) -> list[Buffer]:
         binding = self._service.bindings.get(name)
         if binding is None:
             raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r}")
         authorize_caller(binding.endpoint, caller_name)
         try:
-            request = decode(data[len(encoded_name) + 1 :], binding.endpoint.request_type)
+            request = decode(data, binding.endpoint.request_type)
             return encode_buffers(await self._service.dispatch(binding.endpoint, request))
         except RequestError:
             raise
@@ -118,3 +133,6 @@ class _ServerConnection(PeerConnection):
 
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         self._server.start_request(self, call_id, data)
+
+    def handle_announcement(self, message_bytes: int) -> None:
+        self._server.link.expect_bytes(message_bytes)

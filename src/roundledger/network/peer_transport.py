@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import aiohappyeyeballs
 
+from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.peer_bulk import MIN_BULK_REQUEST_BYTES, BulkConnection, BulkPool
 from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
@@ -19,7 +20,7 @@ from roundledger.network.tls import is_loopback, parse_address
 from roundledger.protocol.encoding import Buffer, BulkMessage, decode, encode_buffers
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.replies import ErrorReply, TooLargeError, UnavailableError, build_error
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, call_priority
 
 # The least time between two attempts to connect to one peer.
 RECONNECT_INTERVAL_MS = 20
@@ -122,7 +123,9 @@ class PeerTransport:
         identity: PeerIdentity,
         settings: PeerSettings,
         tls_context: ssl.SSLContext | None,
+        link: LinkScheduler | None = None,
     ) -> None:
+        self._link = link or LinkScheduler()
         self._peers = {name: _Peer(*parse_address(address)) for name, address in addresses.items()}
         self._identity = identity
         self._settings = settings
@@ -145,9 +148,11 @@ class PeerTransport:
         body = encode_buffers(request)
         if (body_bytes := sum(map(len, body))) > MAX_MESSAGE_BYTES:
             raise TooLargeError(f"{body_bytes} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
+        self._link.charge_bytes(body_bytes)
         is_bulk = isinstance(request, BulkMessage) and body_bytes >= MIN_BULK_REQUEST_BYTES
         exchange = connection.exchange_bulk if is_bulk else connection.exchange
-        kind, data = await exchange(f"{endpoint.name}\0".encode(), body, timeout_ms)
+        prefix = b"%b\0%c" % (endpoint.name.encode(), call_priority.get())
+        kind, data = await exchange(prefix, body, timeout_ms)
         try:
             if kind == FrameKind.ERROR:
                 raise build_error(decode(data, ErrorReply))

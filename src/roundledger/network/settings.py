@@ -29,6 +29,8 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_bytes_per_second: Positive = 2048
     # Much longer than a round, so that connections to standby nodes survive until a failover.
     idle_timeout_ms: Positive = 900_000
+    # What the machine's link can send. Without it, the node estimates that from its connections.
+    link_bytes_per_second: Annotated[int, msgspec.Meta(ge=100_000, le=10**12)] | None = None
 
 
 class PeerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

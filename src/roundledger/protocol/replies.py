@@ -116,6 +116,12 @@ class InProgressError(UnavailableError):
     code = "in_progress"
 
 
+class QueuedError(UnavailableError):
+    """The node's link is full, and earlier downloads wait. Ask again after `retry_after_ms`."""
+
+    code = "queued"
+
+
 class StaleBaseError(RequestError):
     """The slot's base is not the base of that round in the current lineage."""
 
@@ -146,6 +152,7 @@ ERROR_TYPES: dict[str, type[RequestError]] = {
         UnavailableError,
         WrongNodeError,
         InProgressError,
+        QueuedError,
         StaleBaseError,
         RoundClosedError,
         EpochSupersededError,

@@ -7,7 +7,7 @@ production and a seeded in-memory network implements both in the simulator.
 from collections.abc import Awaitable, Callable, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 from typing import Any, Generic, Literal, Protocol, TypeVar
 
 from roundledger.protocol.checksums import verify_checksum
@@ -35,6 +35,23 @@ NODE_ADDRESS = "nodes"
 caller_address: ContextVar[str] = ContextVar("caller_address", default=NODE_ADDRESS)
 # The authenticated node that sent the current request, if a node sent it.
 caller_node_name: ContextVar[str] = ContextVar("caller_node_name", default="")
+
+
+class Priority(IntEnum):
+    """The order in which transfers get a full link. Consensus precedes them all."""
+
+    # Relays, deltas, uploads and duties.
+    ROUND = 0
+    # Certificates, status and other small reads.
+    STATUS = 1
+    # The weights of a participant that joins or catches up.
+    JOINING = 2
+    # The downloads of anybody else, and repair.
+    BULK = 3
+
+
+# A node's task may set this before its calls. The peer then paces large replies like downloads.
+call_priority: ContextVar[Priority] = ContextVar("call_priority", default=Priority.ROUND)
 
 
 class NodeRole(StrEnum):

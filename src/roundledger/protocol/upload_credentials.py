@@ -1,7 +1,8 @@
-"""Proof, ahead of a request's body, that a participant sends it. See journal/keyless-load.md."""
+"""Proof, in a request's head, that a participant sends it. See journal/keyless-load.md."""
 
 from collections.abc import Callable
 from contextlib import suppress
+from hmac import compare_digest
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER, decode, encode
@@ -22,7 +23,7 @@ KeyLookup = Callable[[ParticipantIndex], PublicKey | None]
 
 
 class UploadCredential(Statement, frozen=True):
-    """It is never published, and grants nothing but memory for a body."""
+    """It is never published, and grants only memory for a body and a priority on the link."""
 
     DOMAIN = "upload-credential"
 
@@ -33,11 +34,22 @@ def format_credential(run_id: Digest, participant_index: ParticipantIndex, key: 
     return encode(key.sign(run_id, UploadCredential(participant_index))).hex()
 
 
-def find_credential_signer(
-    run_id: Digest, text: str, find_key: KeyLookup
-) -> ParticipantIndex | None:
-    with suppress(ValueError, VerificationError):
-        signed = decode(bytes.fromhex(text), Signed[UploadCredential])
-        if public_key := find_key(signed.body.participant_index):
-            return verify_signature(run_id, signed, public_key).participant_index
-    return None
+class CredentialVerifier:
+    """Verifies each participant's credential once, because every download presents it."""
+
+    def __init__(self, run_id: Digest, find_key: KeyLookup) -> None:
+        self._run_id = run_id
+        self._find_key = find_key
+        self._verified: dict[ParticipantIndex, tuple[PublicKey, bytes]] = {}
+
+    def find_signer(self, text: str) -> ParticipantIndex | None:
+        with suppress(ValueError, VerificationError):
+            signed = decode(bytes.fromhex(text), Signed[UploadCredential])
+            index = signed.body.participant_index
+            if public_key := self._find_key(index):
+                known_key, signature = self._verified.get(index, (None, b""))
+                if known_key != public_key or not compare_digest(signature, signed.signature):
+                    verify_signature(self._run_id, signed, public_key)
+                    self._verified[index] = public_key, signed.signature
+                return index
+        return None

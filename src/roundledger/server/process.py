@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from roundledger.concurrency import TaskScope
 from roundledger.network import runtime, tls
 from roundledger.network.http_server import HttpServer
+from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
@@ -40,6 +41,7 @@ from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.garbage_collection import collect_garbage_periodically
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.host_names import bind_host_match
+from roundledger.server.health.link import report_full_link
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
 from roundledger.server.membership import Membership, omit_referees
@@ -187,10 +189,11 @@ def _find_active_key(node: Node, participant_index: ParticipantIndex) -> PublicK
 
 
 def _build_http_server(
-    node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks
+    node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks, link: LinkScheduler
 ) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
-    server = HttpServer(node.service, settings, context.run.run_id, partial(_find_active_key, node))
+    find_key = partial(_find_active_key, node)
+    server = HttpServer(node.service, settings, context.run.run_id, find_key, link)
     checks.count_round_requests = server.count_round_requests
     metrics = MetricsPage(
         context.problems,
@@ -220,7 +223,8 @@ async def _serve_node(
         )
         contexts = tls.create_peer_contexts(directory.peer_identity_path, directory.peers_path)
         caller_context, peer_context = contexts.client, contexts.server
-    transport = PeerTransport(addresses.peers, identity, peer_settings, caller_context)
+    link = LinkScheduler(config.settings.http.link_bytes_per_second)
+    transport = PeerTransport(addresses.peers, identity, peer_settings, caller_context, link)
     urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
     context = NodeContext(
         *(run, config.index, urls, transport, disk, SystemRandom()),
@@ -233,10 +237,10 @@ async def _serve_node(
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     bind_host_match(node, directory, config)
-    http_server = _build_http_server(node, context, config, checks)
+    http_server = _build_http_server(node, context, config, checks, link)
     caller_keys = omit_referees(identity.peer_keys)
     server_identity = dataclasses.replace(identity, peer_keys=caller_keys)
-    peer_server = PeerServer(node.service, server_identity, peer_settings)
+    peer_server = PeerServer(node.service, server_identity, peer_settings, link)
     membership = Membership(
         urls, identity, caller_keys, transport, peer_server, (caller_context, peer_context)
     )
@@ -258,6 +262,7 @@ async def _serve_node(
     try:
         await _run_until_signal(
             node.run(),
+            report_full_link(link, context.problems),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),

@@ -33,6 +33,7 @@ from roundledger.protocol.api.stripes import (
     ByteRange,
     DatasetRead,
     ObjectRead,
+    RangeRead,
     StripeUpload,
     UpdatesRead,
 )
@@ -121,6 +122,10 @@ class CallChecker:
         match error.code:
             case replies.UnavailableError.code | replies.InProgressError.code:
                 pass
+            case replies.QueuedError.code:
+                if not (isinstance(request, RangeRead) and error.retry_after_ms):
+                    message = "queued for no download, or without retry_after_ms"
+                    raise ViolationError(Check.ERROR_MEANING, message)
             case replies.InvalidRequestError.code | replies.TooLargeError.code:
                 terms = self._timeline.states[position.log_index].terms
                 is_barred = call.participant_index in terms.revocations and isinstance(

@@ -1,0 +1,143 @@
+"""Finds the rate at which a node's outgoing link is full. See journal/link-priorities.md.
+
+A full link queues or drops the packets of nearly every connection, whereas a slow client affects
+only its own. So the kernel's statistics of a few connections tell the two apart.
+"""
+
+import math
+import socket
+import struct
+import sys
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+KIBIBYTE = 1024
+INTERVAL_SECONDS = 0.1
+INITIAL_BYTES_PER_SECOND = 1024 * KIBIBYTE
+MIN_BYTES_PER_SECOND = 128 * KIBIBYTE
+# The bounds of the rate that each running transfer should get. Further transfers wait.
+MIN_TRANSFER_BYTES_PER_SECOND = 32 * KIBIBYTE
+MAX_TRANSFER_BYTES_PER_SECOND = 256 * KIBIBYTE
+MAX_QUEUE_DELAY_US = 12_000
+MIN_BACKLOG_PROGRESS_BYTES = 8 * KIBIBYTE
+CONGESTED_FRACTION = 2 / 3
+# The rate stops growing when the congested fraction exceeds its recent mean by this much.
+CONGESTION_ONSET_FRACTION = 1 / 4
+# One connection cannot show whether the link or its client is the bottleneck.
+MIN_SAMPLE_COUNT = 2
+# The samples of this many intervals after a decrease still show the earlier rate.
+FEEDBACK_INTERVAL_COUNT = 5
+MEAN_INTERVAL_COUNT = 3
+FIRST_DECREASE_FACTOR = 0.85
+REPEATED_DECREASE_FACTOR = 0.7
+# The increase per interval is this share of the distance from the last congested rate, within these
+# bounds. So the rate returns quickly, passes that value slowly, and then grows quickly again.
+DISTANCE_GAIN = 0.2
+MIN_GAIN = 0.008
+MAX_GAIN = 0.15
+TRANSFER_RATE_GAIN = 0.01
+# The kernel's smoothed round trip keeps this much of its value at each acknowledgement.
+_RTT_RETENTION = 7 / 8
+# Of Linux's `struct tcp_info`: rtt, total_retrans, bytes_acked, segs_in and notsent_bytes.
+_TCP_INFO = struct.Struct("=68xI28xI16xQ12xII")
+
+
+class TcpStatistics(NamedTuple):
+    smoothed_rtt_us: int
+    retransmit_count: int
+    acknowledged_bytes: int
+    received_segment_count: int
+    unsent_bytes: int
+
+
+def read_statistics(tcp_socket: socket.socket) -> TcpStatistics | None:
+    """Return None for a closed socket, and on other systems than Linux."""
+    if sys.platform == "linux":
+        with suppress(OSError, ValueError, struct.error):
+            data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            return TcpStatistics(*_TCP_INFO.unpack(data))
+    return None
+
+
+def is_congested(
+    before: TcpStatistics, after: TcpStatistics, base_rtt_us: float, recent_bytes: int
+) -> bool | None:
+    """Judge the time between two readings, or return None if it shows nothing.
+
+    `recent_bytes` are too new to count as a backlog.
+    """
+    if after.retransmit_count > before.retransmit_count:
+        return True
+    if after.unsent_bytes > recent_bytes:
+        # Otherwise, clients that do not read could lower the rate of all others.
+        return (
+            after.acknowledged_bytes >= before.acknowledged_bytes + MIN_BACKLOG_PROGRESS_BYTES
+            or None
+        )
+    if (acknowledgement_count := after.received_segment_count - before.received_segment_count) <= 0:
+        return None
+    # A paced connection gets few acknowledgements, so its smoothed value lags by seconds.
+    retention = _RTT_RETENTION**acknowledgement_count
+    rtt_us = (after.smoothed_rtt_us - retention * before.smoothed_rtt_us) / (1 - retention)
+    return rtt_us > base_rtt_us + MAX_QUEUE_DELAY_US
+
+
+class RateController:
+    """Takes one observation per interval, and has no clock or socket."""
+
+    def __init__(self) -> None:
+        self.bytes_per_second: float = INITIAL_BYTES_PER_SECOND
+        self.transfer_bytes_per_second: float = MAX_TRANSFER_BYTES_PER_SECOND
+        self.intervals_since_decrease = math.inf
+        self._congested_rate = math.inf
+        self._mean_sent_rate = self._mean_congested_fraction = 0.0
+
+    def observe_interval(
+        self, samples: Sequence[bool], sent_bytes: int, *, is_limiting: bool, is_disturbed: bool
+    ) -> None:
+        """`samples` has one `is_congested` per connection. `is_limiting`: a transfer waited.
+
+        `is_disturbed`: a burst of unpaced bytes, in either direction, may have filled the link.
+        """
+        self.intervals_since_decrease += 1
+        self._mean_sent_rate = _update_mean(self._mean_sent_rate, sent_bytes / INTERVAL_SECONDS)
+        if self.intervals_since_decrease <= FEEDBACK_INTERVAL_COUNT:
+            return
+        fraction = sum(samples) / len(samples) if samples else 0
+        if is_disturbed and (not samples or fraction >= CONGESTED_FRACTION):
+            return
+        fraction *= len(samples) >= MIN_SAMPLE_COUNT
+        if fraction >= CONGESTED_FRACTION:
+            self._decrease_rate(is_limiting)
+            return
+        is_onset = fraction > self._mean_congested_fraction + CONGESTION_ONSET_FRACTION
+        self._mean_congested_fraction = _update_mean(self._mean_congested_fraction, fraction)
+        if is_limiting and not is_onset:
+            self._increase_rate()
+
+    def _decrease_rate(self, is_limiting: bool) -> None:
+        rate = self.bytes_per_second
+        if not is_limiting:
+            rate = min(rate, max(self._mean_sent_rate, rate / 2))
+        if self.intervals_since_decrease > FEEDBACK_INTERVAL_COUNT + 1:
+            self._congested_rate, factor = max(MIN_BYTES_PER_SECOND, rate), FIRST_DECREASE_FACTOR
+        else:
+            # Either the rate is far too high, or most clients are slower than their share of it.
+            factor = REPEATED_DECREASE_FACTOR
+            self.transfer_bytes_per_second = max(
+                MIN_TRANSFER_BYTES_PER_SECOND, self.transfer_bytes_per_second / 2
+            )
+        self.bytes_per_second = max(MIN_BYTES_PER_SECOND, factor * rate)
+        self.intervals_since_decrease = 0
+
+    def _increase_rate(self) -> None:
+        distance = abs(math.log(self._congested_rate / self.bytes_per_second))
+        self.bytes_per_second *= 1 + min(MAX_GAIN, max(MIN_GAIN, DISTANCE_GAIN * distance))
+        self.transfer_bytes_per_second = min(
+            MAX_TRANSFER_BYTES_PER_SECOND, self.transfer_bytes_per_second * (1 + TRANSFER_RATE_GAIN)
+        )
+
+
+def _update_mean(mean: float, value: float) -> float:
+    return mean + (value - mean) / MEAN_INTERVAL_COUNT

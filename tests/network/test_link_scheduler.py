@@ -1,0 +1,102 @@
+"""Who gets how much of a link with a configured rate, in simulated time."""
+
+import asyncio
+import socket
+from collections import Counter
+
+import pytest
+
+from roundledger.network.link_scheduler import CONFIGURED_RATE_FRACTION, Flow, LinkScheduler
+from roundledger.protocol.replies import QueuedError
+from roundledger.protocol.rpc import Priority
+from roundledger.server.health.link import report_full_link
+from roundledger.server.problems import ProblemRegistry
+from tests.simulation.loop import SimulatedLoop
+
+RATE = 2_000_000
+
+
+class Link:
+    def __init__(self, loop):
+        self.loop, self.scheduler = loop, LinkScheduler(RATE / CONFIGURED_RATE_FRACTION)
+        self.sent_bytes, self.refusals = Counter(), []
+        self.tasks = [loop.create_task(self.scheduler.run())]
+        with socket.socket() as self._closed_socket:
+            pass
+
+    def start_transfer(self, name, priority=Priority.BULK, address=None, *, is_stalled=False):
+        async def send_bytes():
+            flow = Flow(address or name, self._closed_socket)
+            try:
+                await self.scheduler.wait_for_admission(flow, priority)
+            except QueuedError as error:
+                self.refusals.append(error)
+                return
+            while not (is_stalled and self.sent_bytes[name]):
+                byte_count = await self.scheduler.acquire_bytes(flow, priority, 2**20)
+                self.sent_bytes[name] += byte_count
+
+        self.tasks.append(self.loop.create_task(send_bytes()))
+
+    def measure_shares(self, seconds):
+        before = self.sent_bytes.copy()
+        self.loop.run_until_complete(asyncio.sleep(seconds))
+        return {name: count / RATE / seconds for name, count in (self.sent_bytes - before).items()}
+
+
+@pytest.fixture
+def link():
+    loop = SimulatedLoop()
+    yield Link(loop)
+    loop.close()
+
+
+def test_each_priority_leaves_an_eighth_to_those_below(link):
+    for priority in Priority:
+        link.start_transfer(priority.name, priority)
+    expected = {"ROUND": 7 / 8, "STATUS": 7 / 64, "JOINING": 7 / 512, "BULK": 1 / 512}
+    assert link.measure_shares(20) == pytest.approx(expected, rel=0.15)
+
+
+def test_downloads_pause_for_bytes_that_take_no_turns_and_then_resume(link):
+    link.start_transfer("reader")
+    link.measure_shares(1)
+    link.scheduler.charge_bytes(RATE * 7 // 8)
+    assert link.measure_shares(1)["reader"] == pytest.approx(1 / 8, abs=0.02)
+    assert link.measure_shares(1)["reader"] == pytest.approx(1, abs=0.03)
+
+
+def test_many_connections_gain_an_address_nothing(link):
+    for _ in range(5):
+        link.start_transfer("many", address="a")
+    link.start_transfer("one", address="b")
+    assert link.measure_shares(5) == pytest.approx({"many": 1 / 2, "one": 1 / 2}, abs=0.03)
+
+
+def test_excess_downloads_are_told_when_to_return_and_status_names_the_link(link):
+    problems = ProblemRegistry()
+    link.loop.create_task(report_full_link(link.scheduler, problems))
+
+    async def list_codes():
+        return [problem.code for problem in problems.list_problems()]
+
+    for index in range(100):
+        link.start_transfer(f"reader-{index}")
+    link.start_transfer("host", Priority.JOINING)
+    shares = link.measure_shares(6)
+    assert shares.pop("host") > 0.8
+    assert 4 <= len(shares) <= 12 and len(link.refusals) == 100 - len(shares)
+    assert link.refusals[0].retry_after_ms == 30_000
+    assert link.loop.run_until_complete(list_codes()) == ["link_full"]
+    for task in link.tasks[1:]:
+        task.cancel()
+    link.measure_shares(4)
+    assert link.scheduler.count_waiting_transfers() == 0
+    assert link.loop.run_until_complete(list_codes()) == []
+
+
+def test_clients_that_stop_reading_exclude_nobody(link):
+    for index in range(100):
+        link.start_transfer(f"stalled-{index}", is_stalled=True)
+    link.start_transfer("reader")
+    assert link.measure_shares(5)["reader"] > 0.9
