@@ -29,7 +29,7 @@ from roundledger.client.session import Session
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.client.weights_files import WeightsFiles, _Label
 from roundledger.protocol.api.common import Read
-from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.protocol.api.reads import GET_STATUS, RunReply
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.checkpoints import StripeResult
@@ -45,7 +45,7 @@ from roundledger.protocol.replies import (
     Position,
     UnavailableError,
 )
-from roundledger.protocol.versions import FormatVersionError
+from roundledger.protocol.versions import PROTOCOL_VERSION, FormatVersionError
 from roundledger.storage.disk import FileDisk
 from roundledger.training.aggregation import apply_delta, hash_weights
 from roundledger.training.codecs import create_codec
@@ -276,7 +276,7 @@ def test_session_skips_a_reply_that_fails_verification_and_records_an_error_posi
 
 def test_connection_retries_without_a_callback(keyed_run, monkeypatch):
     run = keyed_run.run
-    reply = SimpleNamespace(position=Position(0, 0), manifest=run.signed_manifest, node_urls={})
+    reply = RunReply(Position(0, 0), run.signed_manifest, {}, PROTOCOL_VERSION)
     call_node = AsyncMock(side_effect=[UnavailableError("starting"), reply])
     monkeypatch.setattr(connection.HttpTransport, "call", call_node)
 

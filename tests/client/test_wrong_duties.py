@@ -57,7 +57,7 @@ def run_with_wrong_replies(edit_reply, action=None):
 def test_replica_without_the_only_exclusion_costs_no_key_and_no_slot():
     def drop_exclusions(reply):
         if isinstance(reply, Duties):
-            return replace(reply, exclusions=(), exclusions_digest=None)
+            return replace(reply, exclusions_digest=None)
         return replace(reply, exclusions=()) if isinstance(reply, Takedowns) else reply
 
     dataset = build_decoder_recipe().dataset
