@@ -21,7 +21,11 @@ settings.register_profile("fixed", settings.get_profile("explore"), derandomize=
 settings.load_profile("fixed")
 
 # Their modules need the `llama` extra, which only the integration tests have.
-OPTIONAL_PACKAGES = ("roundledger.training.llama.", "roundledger.owner.models.")
+OPTIONAL_PACKAGES = (
+    "roundledger.training.llama.",
+    "roundledger.owner.models.",
+    "roundledger.verify.token_generation",
+)
 
 
 def import_all_modules():
