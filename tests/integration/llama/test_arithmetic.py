@@ -10,6 +10,7 @@ import pytest
 import torch
 
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.training.device_test import verify_device
 from roundledger.training.llama.calls import Call, Symbol
 from roundledger.training.llama.evaluation import compute_mean_loss
 from roundledger.training.llama.fused import load_weights
@@ -105,10 +106,11 @@ def test_comparison_with_the_cpu_finds_a_fault_that_no_sampled_tile_holds(monkey
         target = f"roundledger.training.llama.{module}.load_backend"
         monkeypatch.setattr(target, {"cpu": cpu, "faulty": faulty, "exact": cpu}.get)
     program.device = "exact"
-    program.run_self_test()
+    verify_device(program, ())
     program.device = "faulty"
+    program.run_self_test()
     with pytest.raises(VerificationError, match="differently from the CPU"):
-        program.run_self_test()
+        verify_device(program, ())
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, 3e38])

@@ -16,6 +16,7 @@ from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
 from roundledger.verify.checkpoint_files import load_checkpoint
 from tests.support.commands import run_failing, run_json, start_cluster
+from tests.support.restores import imitate_volume_snapshot
 
 
 @pytest.fixture(scope="module")
@@ -23,6 +24,11 @@ def finished_run(tmp_path_factory, model_path):
     path = tmp_path_factory.mktemp("llama")
     result = measure_run(path, Namespace(model=str(model_path), hosts=2, rounds=4, replicas=1))
     return path, result, RunDirectory(path / "run").read_run().manifest.owner_key.hex()
+
+
+def copy_run(path, tmp_path):
+    imitate_volume_snapshot(copy := shutil.copytree(path / "run", tmp_path / "run"))
+    return copy
 
 
 def test_run_learns_convicts_at_one_tile_and_replays(finished_run):
@@ -99,7 +105,7 @@ def test_a_successor_takes_only_certified_files(finished_run, tmp_path, name):
 
 def test_a_hand_over_keeps_the_signed_model_files(finished_run, tmp_path):
     path, _, _ = finished_run
-    run_path = shutil.copytree(path / "run", tmp_path / "run")
+    run_path = copy_run(path, tmp_path)
     text = (run_path / "run.toml").read_text()
     text = re.sub(r"^source = .*$", f"source = '{tmp_path}'", text, flags=re.MULTILINE)
     (run_path / "run.toml").write_text(text)
@@ -113,7 +119,7 @@ def test_a_hand_over_keeps_the_signed_model_files(finished_run, tmp_path):
 
 def test_a_document_is_found_in_the_shards_and_a_chunk_is_removed(finished_run, tmp_path):
     path, _, owner_key = finished_run
-    run_path = shutil.copytree(path / "run", tmp_path / "run")
+    run_path = copy_run(path, tmp_path)
     first_bytes = min((run_path / "shards").iterdir()).read_bytes()[:4096]
     with start_cluster(run_path) as cluster:
         listed = run_json("data", "rounds", run_path, "--document", path / "text.txt")
@@ -130,7 +136,7 @@ def test_a_document_is_found_in_the_shards_and_a_chunk_is_removed(finished_run, 
 def test_a_hand_over_finds_an_excluded_document_in_other_tokens(finished_run, tmp_path):
     path, _, _ = finished_run
     run_path, text = (
-        shutil.copytree(path / "run", tmp_path / "run"),
+        copy_run(path, tmp_path),
         (path / "text.txt").read_text(),
     )
     (tmp_path / "document.txt").write_text(document := text[5000:5200])
