@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from roundledger.client.invitation import format_invitation
 from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
 from roundledger.owner.signing import Owner
 from roundledger.protocol.orders import Pause
@@ -15,6 +14,8 @@ from tests.support.commands import (
     run_failing,
     run_json,
     start_cluster,
+    start_volunteer,
+    wait_for_status,
 )
 
 
@@ -82,21 +83,20 @@ def test_order_numbers_rise_across_a_restore_after_the_clock_was_ahead(tmp_path,
     assert restored.sign_order(Pause()).body.sequence_number > lost.body.sequence_number
 
 
-@expect_failure("restored nodes cannot tell a lost order from one that was signed offline")
-def test_a_lost_order_is_refused_before_the_first_new_one(tmp_path):
-    backup, order_path = lose_order(tmp_path)
+def copy_started_run(tmp_path):
+    create_small_run(tmp_path / "run", replica_count=1)
+    with start_cluster(tmp_path / "run"), start_volunteer(tmp_path / "run", "host"):
+        wait_for_status(tmp_path / "run", lambda status: status["final_round"])
+    return shutil.copytree(tmp_path / "run", tmp_path / "backup")
+
+
+def test_a_copy_of_the_nodes_takes_no_lost_order_and_finalizes_no_round(tmp_path):
+    backup = copy_started_run(tmp_path)
+    run_json("pause", tmp_path / "run", "--output", tmp_path / "order")
     with start_cluster(backup):
-        assert run_command("submit", backup, order_path).returncode == 1
-
-
-@expect_failure("a restored cluster cannot know of the rounds after its backup")
-def test_a_restored_cluster_certifies_no_other_checkpoint(tmp_path):
-    create_small_run(tmp_path / "run", last_round=1, replica_count=1)
-    shutil.copytree(tmp_path / "run", tmp_path / "backup")
-    digests = set()
-    for index, path in enumerate((tmp_path / "run", tmp_path / "backup")):
-        with start_cluster(path):
-            invite = format_invitation(Owner(path).create_invitations(2)[index])
-            run_json("join", invite, "--state-directory", path / "host")
-            digests.add(run_json("status", path)["final_checkpoint_digest"])
-    assert len(digests) == 1
+        assert run_command("submit", backup, tmp_path / "order").returncode == 1
+        status = run_json("status", backup)
+        assert status["waiting_for"]["code"] == "ledger_restored"
+        run_json("restore", backup, tmp_path / "new")
+        assert "closed this run" in run_failing("continue", backup)
+        assert run_json("status", backup)["final_round"] == status["final_round"]

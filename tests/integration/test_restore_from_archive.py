@@ -1,0 +1,72 @@
+"""`restore` continues from the archive, with nothing else but the run directory's own files."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.signing import Owner
+from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
+from roundledger.server.aggregator.store.s3_archive import S3Archive
+from roundledger.server.config import NodeSettings
+from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
+from tests.support.commands import (
+    TIMEOUT_SECONDS,
+    run_command,
+    run_json,
+    start_cluster,
+    start_volunteer,
+    wait_for_status,
+)
+from tests.support.seaweedfs import start_seaweedfs
+
+
+async def wait_for_archive(run, settings, round_number):
+    archive = RecoveryArchive(S3Archive(settings, Path()), run)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while True:
+            for certificate in await archive.list_certificates(1):
+                if certificate.finalization.round_number == round_number:
+                    with suppress(NotFoundError):
+                        return await archive.rebuild_stripe(certificate.finalization, 0)
+            await asyncio.sleep(0.2)
+
+
+def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(tmp_path):
+    path, backup, new = tmp_path / "run", tmp_path / "backup", tmp_path / "new"
+    (tmp_path / "seaweedfs").mkdir()
+    with start_seaweedfs(tmp_path / "seaweedfs") as archive:
+        settings = RunSettings(
+            training=TrainingSettings("synthetic", program_settings={"parameter_count": 64}),
+            rounds=RoundSettings(round_seconds=0.5, window_seconds=0.2, audit_timeout_seconds=30),
+            cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+            nodes=NodeSettings(aggregator=AggregatorSettings(archive=archive)),
+        )
+        create_run(path, settings)
+        with start_cluster(path), start_volunteer(path, "first"):
+            wait_for_status(path, lambda status: status["final_round"])
+            backup_round = run_json("backup", path, backup)["round_number"]
+            with start_volunteer(path, "second"):
+                wait_for_status(path, lambda status: status["host_count"] == 2)
+                run_json("revoke", path, 0)
+                wait_for_status(path, lambda status: status["final_round"] > backup_round + 2)
+                run_json("pause", path)
+                status = wait_for_status(path, lambda status: not status["non_final_round_count"])
+            asyncio.run(wait_for_archive(Owner(path).run, archive, status["final_round"]))
+        shutil.rmtree(path)
+        run_json("restore", backup, new)
+    manifest = Owner(new).run.manifest
+    assert manifest.parent.round_number == status["final_round"]
+    assert manifest.initial_checkpoint.compute_digest().hex() == status["final_checkpoint_digest"]
+    assert read_closing_file(new / PARENT_CLOSING_NAME).body.final_round == status["final_round"]
+    replica = Owner(new).directory.get_node_directory("replica-0")
+    assert list(replica.read_inherited_invites()) == [1]
+
+    result = run_command("restore", backup, tmp_path / "other")
+    assert result.returncode == 1 and "--skip-archive" in result.stderr
+    report = run_json("restore", backup, tmp_path / "other", "--skip-archive")
+    assert report["manifest"]["parent"]["round_number"] == backup_round
