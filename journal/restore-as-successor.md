@@ -31,7 +31,13 @@ and the successor cannot certify a round of its parent. What is left is to lose 
 - The longest ledger is not the newest. Restored replicas append empty entries at indexes that the lost ledger had used. The sources are ranked by the latest certified link that their hash chain contains, then by their non-empty entries.
 - A certificate lists advisories but no convictions, so a volunteer's certificate cannot bar a key. Volunteers also keep the cosigned report of verdicts, and submit it to the successor.
 - A replica that answered `not_found` counted as lost, so a live run of an earlier release could have been closed. Any answer but that of a restored replica now refuses.
+- Data directories of earlier releases have no stamp, so their replicas did not notice the copy and went on. All 11 stored runs showed that. `restore` now marks them before it starts them.
 - An export's entries after its certificate are not authenticated, and are ignored. A certificate that lacks a known key replacement counts only if the ledger contains it.
+
+## Which defences went
+
+A volunteer no longer returns to a restored predecessor that trains again, or weighs a paused successor against it. The owner's invite counters went when the ledger began to assign indexes.
+Order numbers from the clock, the numbers in the user's state directory and the second signature of an order stay. They guard against an old `owner/` and against a snapshot of every machine, which nobody declares.
 
 ## Limits
 
