@@ -168,7 +168,7 @@ class ReplicaCluster(SimulatedCluster):
         self.kill_process(name)
         change_disk(self.disks[name])
         self.start_node(name)
-        await wait_until(self.nodes[name].is_ready)
+        await wait_until(lambda: self.nodes[name].is_ready())
 
     async def wait_for_state_check(self):
         """Wait until a majority has confirmed each replica's state, up to the present entry."""

@@ -59,7 +59,7 @@ def test_isolated_replica_answers_only_status(is_leader):
         assert not status.is_serving
         assert status.waiting_for.code == "quorum"
         cluster.network.heal()
-        await wait_until(cluster.nodes[name].is_ready)
+        await wait_until(lambda: cluster.is_ready(name))
         await cluster.call_node(name, participation.ENROLL, enrollment)
 
     cluster.run_scenario(run_scenario)

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from roundledger.protocol.api import nodes, reads
+from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.reader import LogReader
@@ -48,10 +48,6 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         metrics = cluster.processes[name].call(cluster.nodes[name].collect_metrics)
         assert metrics["roundledger_replica_uncopied_entries"] > 0
         assert metrics["roundledger_replica_uncopied_rounds"] > 0
-        early_request = nodes.FollowRequest("referee-0", None, 0, wait_ms=400)
-        early_read = cluster.processes[name].create_task(
-            cluster.nodes[name].service.dispatch(nodes.FOLLOW_LEDGER, early_request)
-        )
         first_index = await wait_until(
             lambda: cluster.nodes[name].state.log_index, interval_ms=0.01
         )
@@ -59,9 +55,7 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         copy = MemoryDisk()
         copy.restore_image(disk.copy_image())
         assert bool(LogStore(copy, is_only_copy=False).skipped_index) == is_wiped
-        await wait_until(cluster.nodes[name].is_ready)
-        with pytest.raises(UnavailableError):
-            await early_read
+        await wait_until(lambda: cluster.is_ready(name))
         assert bool(cluster.nodes[name].log.uncopied_entry_count) == is_wiped
         monkeypatch.setattr(LogReader, "handle_copy_request", handle_copy_request)
         await cluster.restart_replica(name)  # The copy continues after a crash.

@@ -1,6 +1,7 @@
 """When a state counts as confirmed, and what a replica does with a snapshot that is not."""
 
 import asyncio
+from functools import partial
 
 import msgspec
 import pytest
@@ -37,16 +38,17 @@ def encode_snapshot(snapshot, **changes):
 
 
 @simulate()
-async def test_silent_peers_confirm_nothing_and_those_of_another_release_abstain(cluster):
-    async def answer_check(request):
+async def test_silent_peers_confirm_nothing(cluster):
+    async def answer_check(get_check, request):
         if is_silent and cluster.state.final_round:  # A reveal needs a confirmation too.
             raise UnavailableError("no digest")
-        return build_check(request.log_index)
+        return await get_check(request)
 
     await cluster.wait_for_state_check()
     is_silent, request = True, peer_api.StoredRoundRequest(1)
     for node in cluster.nodes.values():
-        node.service.bind(peer_api.GET_STATE_CHECK, answer_check)
+        get_check = node.service.bindings[peer_api.GET_STATE_CHECK.name].handler
+        node.service.bind(peer_api.GET_STATE_CHECK, partial(answer_check, get_check))
     await cluster.finalize_rounds(1)
     with pytest.raises(UnavailableError, match="confirmed record"):
         await call_as_replica(cluster, "replica-0", peer_api.GET_STORED_ROUND, request)

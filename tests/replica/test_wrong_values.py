@@ -170,7 +170,7 @@ def test_diverged_replica_stops_and_rebuilds(corrupt_state):
         assert list(cluster.exit_errors) == [name]
         cluster.start_node(name)
         assert cluster.nodes[name].state.log_index > 0
-        await wait_until(cluster.nodes[name].is_ready)
+        await wait_until(lambda: cluster.is_ready(name))
         await cluster.wait_for_state_check()
         request = reads.RoundRead(2)
         replies = [

@@ -32,6 +32,7 @@ from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.replica.bootstrap import SnapshotCopiedError
 from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.storage.disk import StorageError
@@ -125,6 +126,8 @@ class SimulatedCluster:
 
         try:
             await node.run()
+        except* SnapshotCopiedError:
+            self.restart_on_snapshot(name)
         except* RestartRequestedError as errors:
             if not self.allows_restarts:
                 raise
@@ -132,6 +135,17 @@ class SimulatedCluster:
             while isinstance(error, ExceptionGroup):
                 error = error.exceptions[0]
             self.loop.create_process("supervisor").start(restart_node(error))
+
+    def restart_on_snapshot(self, name):
+        """This is a normal part of a replica's start, so it counts as no restart."""
+        process = self.processes[name]
+
+        def replace_process():
+            if self.processes.get(name) is process:
+                self.kill_process(name, loses_power=False)
+                self.start_node(name)
+
+        self.loop.create_process("supervisor").call(self.loop.call_soon, replace_process)
 
     def _create_node(self, name):
         role, _, index_text = name.rpartition("-")

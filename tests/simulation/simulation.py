@@ -20,6 +20,7 @@ from roundledger.protocol.orders import EndRun, Order, Revoke
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.replica.bootstrap import SnapshotCopiedError
 from roundledger.storage.disk import StorageError
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import build_decoder_recipe
@@ -174,6 +175,8 @@ class Simulation(SimulatedCluster):
         async def run_node():
             try:
                 await node.run()
+            except* SnapshotCopiedError:
+                self.restart_on_snapshot(name)
             except* Exception as error:
                 self._restart_after_error(name, error)
 

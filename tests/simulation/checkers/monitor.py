@@ -90,13 +90,6 @@ class Monitor:
         """Return the service to attach in place of `node.service`."""
         if name.startswith(NodeRole.REPLICA):
             self._watch_log(name, node.log)
-            assemble_parts = node._assemble_parts
-
-            def assemble_watched_parts(snapshot):
-                assemble_parts(snapshot)
-                self._watch_log(name, node.log)
-
-            node._assemble_parts = assemble_watched_parts
         # A referee's replies carry no ledger data.
         start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
         # A replica stores only confirmed states, so a restart must heal it.

@@ -16,16 +16,16 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport
 from roundledger.server.ledger_identity.log_identity import record_loss
 from roundledger.server.ledger_identity.markers import read_anchor
-from roundledger.server.node import NodeContext
+from roundledger.server.node import NodeContext, RestartRequestedError
 from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.peer_api import COPY_SNAPSHOT
 from roundledger.server.replica.state.history_records import delete_history
-from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, Snapshot, decode_snapshot
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, decode_snapshot
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.record_log import round_down_to_segment
-from roundledger.storage.snapshot import write_snapshot
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
 # Each peer that does not answer delays the start by this long.
 CALL_TIMEOUT_MS = 1_000
@@ -33,10 +33,14 @@ CALL_TIMEOUT_MS = 1_000
 logger = logging.getLogger(__name__)
 
 
-async def copy_peer_snapshot(
+class SnapshotCopiedError(RestartRequestedError):
+    """The replica starts again, so that its parts are built once, on the stored snapshot."""
+
+
+async def restart_on_peer_snapshot(
     context: NodeContext, peer_names: list[str], min_log_index: int, known_origin: int
-) -> Snapshot | None:
-    """Store and return a confirmed snapshot, if a peer has one from `min_log_index` or later.
+) -> None:
+    """Store a peer's confirmed snapshot from `min_log_index` or later, if any, and then raise.
 
     It must be of the history that this replica has held.
     """
@@ -49,7 +53,7 @@ async def copy_peer_snapshot(
             reply = await transport.call(name, COPY_SNAPSHOT, request, timeout_ms=CALL_TIMEOUT_MS)
             snapshot = decode_snapshot(context.run, reply.data)
             if (log_index := snapshot.state.log_index) < min_log_index:
-                return None
+                return
             first_index = round_down_to_segment(log_index - 1) + 1
             prefix, whole = [
                 await transport.call(
@@ -66,9 +70,7 @@ async def copy_peer_snapshot(
         except (RequestError, StorageError) as error:
             logger.debug("cannot start from the snapshot of %s: %s", name, error)
         else:
-            logger.info("starting from the snapshot of %s at log_index=%d", name, log_index)
-            return snapshot
-    return None
+            raise SnapshotCopiedError(f"it has copied the snapshot of {name} at {log_index=}")
 
 
 def _require_same_history(
@@ -88,3 +90,4 @@ def _store_snapshot(disk: Disk, store: LogStore, payload: bytes, prefix: Outline
     # No majority may have confirmed these records, and they would not be derived again.
     delete_history(disk)
     write_snapshot(disk, SNAPSHOT_NAME, payload)
+    read_snapshot(disk, SNAPSHOT_NAME)  # On a disk that fails reads, the restarts would not end.

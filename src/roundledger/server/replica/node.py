@@ -33,7 +33,7 @@ from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
 from roundledger.server.replica.api.writes import WriteService
-from roundledger.server.replica.bootstrap import copy_peer_snapshot
+from roundledger.server.replica.bootstrap import restart_on_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.key_checks import watch_keys
 from roundledger.server.replica.leader.check_schedule import request_state_checks
@@ -49,7 +49,7 @@ from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.event_logger import EventLogger
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
-from roundledger.server.replica.state.snapshots import Snapshot, load_snapshot
+from roundledger.server.replica.state.snapshots import load_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
@@ -80,12 +80,7 @@ class Replica:
         self.service = Service(
             lambda: self.state.position, lambda: self.applier.get_applied_index()
         )
-        self._assemble_parts(snapshot)
-
-    def _assemble_parts(self, snapshot: Snapshot) -> None:
-        """Requests that wait in earlier parts end as unavailable, because their log never runs."""
-        context, settings, keys, beacons = self._context, self._settings, self._keys, self._beacons
-        run, self.state = context.run, snapshot.state
+        run = context.run
         log_settings = settings.scale_log_settings(run.manifest)
         context.constants.add_values(log_settings=log_settings, signing_keys=keys, beacons=beacons)
         self.log = ReplicatedLog(
@@ -149,11 +144,9 @@ class Replica:
     async def run(self) -> None:
         interval_entries = self._settings.snapshot_interval_entries
         if not self._has_snapshot:
-            snapshot = await copy_peer_snapshot(
+            await restart_on_peer_snapshot(
                 self._context, self._cluster.peer_names, interval_entries, self._origin.origin
             )
-            if snapshot:
-                self._assemble_parts(snapshot)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(
                 request_state_checks(self.log, self.applier, self._checker, interval_entries)

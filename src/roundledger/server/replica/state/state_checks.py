@@ -129,11 +129,12 @@ class StateChecker:
         return Capture(check, payload, snapshot.state.final_round)
 
     async def _compare_with_peers(self, own: StateCheck) -> bool:
-        """Return whether a majority of the unsuspended replicas of this release agrees."""
+        """Return whether a majority of the unsuspended replicas agrees."""
         if not is_intact(own):
             raise CorruptMemoryError(f"the digests of log_index={own.log_index} have changed")
         names = self._cluster.list_unsuspended_peers()
         voter_count, agreeing_count = len(names) + 1, 1
+        majority = compute_majority(voter_count)
         differing: list[StateCheck] = []
         replies: asyncio.Queue[StateCheck | None] = asyncio.Queue()
         async with TaskScope() as scope:
@@ -142,11 +143,8 @@ class StateChecker:
             for _ in names:
                 if (check := await replies.get()) == own:
                     agreeing_count += 1
-                elif check and check.layout_digest != own.layout_digest:
-                    voter_count -= 1
                 elif check:
                     differing.append(check)
-                majority = compute_majority(voter_count)
                 if voter_count - len(differing) < majority:
                     # In a tie, the replica that reproduces its state waits for the other.
                     if len(differing) < majority and await self._derive_check(own.log_index) == own:
@@ -154,7 +152,7 @@ class StateChecker:
                     await self._stop_replica(own, differing)
                 if agreeing_count >= majority:
                     break
-        return agreeing_count >= compute_majority(voter_count)
+        return agreeing_count >= majority
 
     async def _derive_check(self, log_index: int) -> StateCheck | None:
         """Apply the log again from the stored snapshot. Return None if it cannot be read."""
