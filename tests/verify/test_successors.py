@@ -57,7 +57,10 @@ def test_unreachable_successor_fails_the_fetch(ended_run, tmp_path):
 def test_checkpoint_of_the_old_run_names_the_successor(ended_run, tmp_path, selection):
     ended_run.query_cluster(fetch_checkpoint, tmp_path, selection)
     assert "successor.invalid" in (tmp_path / "README.md").read_text()
-    assert verify_file(tmp_path, ended_run.owner_key).certificate.handover == HANDOVER
+    assert (
+        verify_file(tmp_path, ended_run.owner_key).certificate.successor_urls
+        == HANDOVER.replica_urls
+    )
 
 
 def test_mirror_cannot_hide_the_hand_over(ended_run, tmp_path):

@@ -10,6 +10,7 @@ import typer
 from roundledger.cli.downstream import (
     AncestorKeysOption,
     AncestorUrlsOption,
+    ClosingsOption,
     OwnerKeyOption,
     UrlArgument,
     check_encodable,
@@ -45,6 +46,7 @@ def download_checkpoint(
     ] = False,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
+    closing_paths: ClosingsOption = None,
     skip_ancestors: Annotated[
         bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
     ] = False,
@@ -64,11 +66,13 @@ def download_checkpoint(
         NON_FINAL_WARNING,
         describe_ancestry,
         describe_audits,
-        describe_handover,
+        describe_ending,
         describe_losses,
     )
 
-    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=allow_advisory)
+    ancestors = parse_ancestor_sources(
+        ancestor_urls, ancestor_keys, closing_paths, allows_fork=allow_advisory
+    )
     selection = Selection(
         round_number,
         allow_non_final,
@@ -83,7 +87,6 @@ def download_checkpoint(
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
     finalization = loaded.certificate.finalization if loaded.certificate else None
     attestation = loaded.certificate.attestation if loaded.certificate else None
-    handover = loaded.certificate.handover if loaded.certificate else None
     report = {
         "directory": str(output),
         "run_id": loaded.run.run_id,
@@ -94,7 +97,7 @@ def download_checkpoint(
         "best_loss": attestation and attestation.body.best_loss,
         "notices": loaded.notices,
         "ancestors": loaded.ancestry.get_finalizations(),
-        "successor_urls": handover.replica_urls if handover else (),
+        "successor_urls": loaded.certificate.successor_urls if loaded.certificate else (),
         "checks_not_run": loaded.checks_not_run,
         **({"error": str(loaded.ancestry.fork)} if loaded.ancestry.fork else {}),
     }
@@ -106,7 +109,7 @@ def download_checkpoint(
         *loaded.notices,
         *describe_losses(loaded.certificate),
         *describe_ancestry(loaded.ancestry),
-        *describe_handover(loaded.certificate),
+        *describe_ending(loaded.certificate),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,
     )

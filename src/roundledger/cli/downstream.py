@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
@@ -32,6 +33,10 @@ AncestorKeysOption = Annotated[
     list[str] | None,
     typer.Option("--ancestor-key", help="That run's owner key, if no manifest names it."),
 ]
+ClosingsOption = Annotated[
+    list[Path] | None,
+    typer.Option("--closing", help="The owner's closing statement of a finished run. Repeatable."),
+]
 
 
 def check_encodable(value: int | None) -> int | None:
@@ -44,14 +49,21 @@ def check_encodable(value: int | None) -> int | None:
 
 
 def parse_ancestor_sources(
-    urls: list[str] | None, keys: list[str] | None, *, allows_fork: bool
+    urls: list[str] | None,
+    keys: list[str] | None,
+    closing_paths: list[Path] | None = None,
+    *,
+    allows_fork: bool,
 ) -> AncestorSources:
     from roundledger.network.tls import normalize_url
     from roundledger.protocol.signatures import parse_public_key
+    from roundledger.storage.closing_files import read_closing_file
     from roundledger.verify.ancestry import AncestorSources
 
     owner_keys = [parse_public_key(key, "--ancestor-key") for key in keys or ()]
-    return AncestorSources(list(map(normalize_url, urls or ())), owner_keys, allows_fork)
+    closings = list(map(read_closing_file, closing_paths or ()))
+    urls = list(map(normalize_url, urls or ()))
+    return AncestorSources(urls, owner_keys, allows_fork, closings=closings)
 
 
 def exit_on_fork(ancestry: Ancestry) -> None:

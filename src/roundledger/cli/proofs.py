@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,6 +11,7 @@ import typer
 from roundledger.cli.downstream import (
     AncestorKeysOption,
     AncestorUrlsOption,
+    ClosingsOption,
     OwnerKeyOption,
     UrlArgument,
     check_encodable,
@@ -36,6 +37,7 @@ def check_file(
     url: Annotated[str | None, typer.Option(help="Ask this replica for newer advisories.")] = None,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
+    closing_paths: ClosingsOption = None,
     skip_ancestors: Annotated[
         bool, typer.Option("--skip-ancestors", help="With --url: ask about this run only.")
     ] = False,
@@ -49,12 +51,17 @@ def check_file(
     from roundledger.verify.findings import CHECK_DESCRIPTIONS, FalseAccusationError, verify_file
 
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
-    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True)
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, closing_paths, allows_fork=True)
+    findings = findings.add_closings(sources.closings)
     if url is not None:
         if not (findings.certificate or findings.unattributed):
             raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
         findings, failure = _ask_replicas(findings, url)
-    if findings.certificate and (url is not None or ancestor_urls) and not skip_ancestors:
+    if (
+        findings.certificate
+        and (url is not None or ancestor_urls or closing_paths)
+        and not skip_ancestors
+    ):
         findings, ancestor_failure = _ask_ancestors(findings, sources)
         if not isinstance(failure, ForkError):
             failure = findings.ancestry.fork or failure or ancestor_failure
@@ -80,20 +87,20 @@ def _print_findings(
     from roundledger.verify.model_card import (
         describe_ancestry,
         describe_audits,
-        describe_handover,
+        describe_ending,
         describe_losses,
     )
 
     finalization = findings.certificate.finalization if findings.certificate else None
-    handover = findings.certificate.handover if findings.certificate else None
     report = {
         "kind": findings.kind,
         "run_id": findings.run.run_id,
         "statement": findings.statement,
         "checks_not_run": findings.checks_not_run,
+        "has_advisory": findings.has_advisory,
         "finalization": finalization,
         "ancestors": findings.ancestry.get_finalizations(),
-        "successor_urls": handover.replica_urls if handover else (),
+        "successor_urls": findings.certificate.successor_urls if findings.certificate else (),
         **fields,
     }
     print_report(
@@ -103,7 +110,7 @@ def _print_findings(
         *(describe_audits(finalization) if finalization else ()),
         *describe_losses(findings.certificate),
         *describe_ancestry(findings.ancestry),
-        *describe_handover(findings.certificate),
+        *describe_ending(findings.certificate),
         *lines,
         as_json=as_json,
     )
@@ -111,13 +118,18 @@ def _print_findings(
 
 def _ask_replicas(findings: Findings, url: str) -> tuple[Findings, RoundledgerError | None]:
     """Return a server's failure instead of raising it: what the file proves still holds."""
-    from roundledger.verify.findings import refresh_findings
+    from roundledger.verify.findings import refresh_findings, refresh_from_successor
+
+    def ask_run(session: Session, run: Run) -> Awaitable[Findings]:
+        is_own = run.run_id == findings.run.run_id
+        return (refresh_findings if is_own else refresh_from_successor)(session, findings)
 
     owner_key = findings.run.manifest.owner_key.hex()
     try:
-        current = query_run(url, owner_key, lambda session, _: refresh_findings(session, findings))
+        current = query_run(url, owner_key, ask_run)
     except RoundledgerError as error:
-        return findings, error
+        is_closed = findings.certificate and findings.certificate.closing
+        return findings, None if is_closed and not isinstance(error, ForkError) else error
     return current, None
 
 
@@ -128,7 +140,7 @@ def _ask_ancestors(
 
     from roundledger.verify.ancestry import fetch_ancestry
 
-    logged = findings.certificate.finalization.ancestors if findings.certificate else ()
+    logged = findings.certificate.list_logged_ancestors() if findings.certificate else ()
     ancestry = asyncio.run(
         fetch_ancestry(findings.run.manifest, sources, findings.ancestry, logged)
     )

@@ -23,7 +23,6 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.orders import Action
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe, RecipeV2
-from roundledger.protocol.related_runs import build_status
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.aggregation import StripeState
 from roundledger.training.registry import find_program_class
@@ -191,8 +190,8 @@ async def _ask_parent(
 def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
     """Refuse a checkpoint with an advisory, in its own run or in an ancestor."""
     finalization = certificate.finalization
-    ancestry = ancestry.add_logged(finalization.ancestors)
-    for item in (build_status(certificate.run.manifest, finalization), *ancestry.list_statuses()):
+    ancestry = ancestry.add_logged(certificate.list_logged_ancestors())
+    for item in (certificate.build_status(), *ancestry.list_statuses()):
         if item.advisories:
             raise ConfigurationError(
                 f"the parent checkpoint has an advisory: in run {item.run_id.hex()}, "
@@ -204,7 +203,7 @@ def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> P
         certificate.run.run_id,
         finalization.round_number,
         finalization.checkpoint.compute_digest(),
-        finalization.unaudited_count + ancestry.unaudited_count,
+        certificate.build_status().unaudited_count + ancestry.unaudited_count,
     )
 
 

@@ -2,7 +2,9 @@
 
 from enum import StrEnum
 
-from roundledger.protocol.certificates import Certificate
+from msgspec.structs import replace
+
+from roundledger.protocol.certificates import AncestorStatus, Certificate
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Unsigned
 from roundledger.protocol.errors import VerificationError
@@ -10,7 +12,7 @@ from roundledger.protocol.history import Advisory, Conviction
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.orders import Withdraw
-from roundledger.protocol.related_runs import KeyVerdict
+from roundledger.protocol.related_runs import KeyVerdict, build_status
 from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed, verify_signature
 
 
@@ -47,12 +49,33 @@ class ClosingStatement(NamedStatement, frozen=True, kw_only=True):
     def final_round(self) -> RoundNumber:
         return self.certificate.finalization.round_number
 
+    def admits_checkpoint(self, round_number: int, checkpoint_digest: Digest) -> bool:
+        """Return False if the statement contradicts that checkpoint of the run."""
+        if round_number != self.final_round:
+            return round_number < self.final_round
+        return checkpoint_digest == self.certificate.finalization.checkpoint.compute_digest()
+
     def list_advisories(self, round_number: int) -> list[Advisory]:
         """Return those that affect the checkpoint of `round_number`."""
         return [item for item in self.advisories if item.slot.round_number <= round_number]
 
     def list_withdrawals(self, round_number: int) -> list[Withdraw]:
         return [item for item in self.withdrawals if item.includes_round(RoundNumber(round_number))]
+
+
+def build_closed_status(closing: ClosingStatement, round_number: RoundNumber) -> AncestorStatus:
+    """Return what the statement tells a run that continues `round_number`."""
+    manifest, finalization = closing.certificate.manifest.body, closing.certificate.finalization
+    is_fully_verified = round_number <= closing.fully_verified_round
+    return replace(
+        build_status(manifest, finalization),
+        advisories=tuple(closing.list_advisories(round_number)),
+        is_closed=True,
+        round_number=round_number,
+        # For an earlier round than the last, this is an upper bound.
+        unaudited_count=0 if is_fully_verified else max(1, finalization.unaudited_count),
+        withdrawals=tuple(closing.list_withdrawals(round_number)),
+    )
 
 
 def verify_closing(signed: Signed[ClosingStatement], run_id: Digest, owner_key: PublicKey) -> Run:

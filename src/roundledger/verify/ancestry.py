@@ -21,6 +21,7 @@ from roundledger.verify.certificates import (
     check_current_certificate,
     verify_certificate,
 )
+from roundledger.verify.closings import SignedClosing, find_closing, list_closed_statuses
 from roundledger.verify.downloads import fetch_current_certificate, fetch_ledger_notice
 
 
@@ -34,6 +35,8 @@ class AncestorSources:
     allows_fork: bool = False
     # Of the nearest ancestor. Earlier ones have lower key generations.
     revoked: frozenset[CertificateId] = frozenset()
+    # Unverified statements. Each replaces the servers of its run.
+    closings: Sequence[SignedClosing] = ()
 
 
 @dataclass(frozen=True)
@@ -48,6 +51,8 @@ class Ancestry:
     logged: tuple[AncestorStatus, ...] = ()
     # The answers of runs behind a closed one, which no chain of certificates reaches.
     detached: tuple[AncestorStatus, ...] = ()
+    # The statements that the reader supplied, the nearest run's first. `logged` has their content.
+    closings: tuple[SignedClosing, ...] = ()
 
     @property
     def unaudited_count(self) -> int:
@@ -95,6 +100,21 @@ class Ancestry:
             result = replace(result, unchecked=status.parent)
         return result
 
+    def add_closings(self, manifest: Manifest, closings: Sequence[SignedClosing]) -> "Ancestry":
+        """Include those of `closings` whose runs are known to be ancestors of `manifest`."""
+        result, link = self, manifest.parent
+        while link:
+            result = result.add_closing(link, closings)
+            link = status.parent if (status := result.find_status(link)) else None
+        return result
+
+    def add_closing(self, link: ParentLink, closings: Sequence[SignedClosing]) -> "Ancestry":
+        closing = find_closing(closings, link.run_id)
+        if closing is None or closing in self.closings:
+            return self
+        result = replace(self, closings=(*self.closings, closing))
+        return result.add_logged(list_closed_statuses(closing, link))
+
     def get_finalizations(self) -> dict[Digest, Finalization]:
         """Return them by run id."""
         return {item.run.run_id: item.finalization for item in self.certificates}
@@ -107,7 +127,8 @@ class Ancestry:
         if self.unchecked and not self.fork:
             raise UnavailableError(
                 f"no replica of ancestor run {self.unchecked.run_id.hex()} answered, so it may "
-                "have an advisory; pass --ancestor-url, or --skip-ancestors if its servers are gone"
+                "have an advisory; pass --ancestor-url, or --closing with the owner's closing "
+                "statement, or --skip-ancestors if its servers are gone"
             )
 
     def select_newer(self, other: "Ancestry") -> "Ancestry":
@@ -160,15 +181,17 @@ async def fetch_ancestry(
         Ancestry(logged=tuple(logged)),
         stored.certificates if stored else (),
     )
+    closings = (*sources.closings, *(stored.closings if stored else ()))
     link, urls = manifest.parent, manifest.parent_urls
     owner_key: PublicKey | None = manifest.parent_owner_key or manifest.owner_key
     for depth in count():
         if link is None or owner_key is None:
             break
         held = held_certificates[depth] if depth < len(held_certificates) else None
-        parent, known = None, ancestry.find_status(link)
-        is_closed = known is not None and known.is_closed
+        parent, is_closed = None, False
         try:
+            ancestry = ancestry.add_closing(link, closings)
+            is_closed = bool((known := ancestry.find_status(link)) and known.is_closed)
             if not is_closed and (parent := await _fetch_parent(link, urls, owner_key, sources)):
                 _check_parent_checkpoint(link, parent)
             if parent and held:

@@ -4,6 +4,8 @@ from dataclasses import dataclass, field, replace
 from itertools import zip_longest
 from typing import cast
 
+from msgspec import structs
+
 from roundledger.protocol.certificates import (
     AncestorStatus,
     Attestation,
@@ -13,12 +15,15 @@ from roundledger.protocol.certificates import (
     InclusionProof,
     LedgerNotice,
 )
+from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.history import Advisory
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
-from roundledger.protocol.orders import HandOver, Order
+from roundledger.protocol.orders import HandOver, Order, Withdraw
+from roundledger.protocol.related_runs import build_status
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import (
     PublicKey,
@@ -37,26 +42,62 @@ class VerifiedCertificate:
     may_be_superseded: bool = field(default=False, compare=False)
     # The owner's verified `HandOver` order, if the run is known to have ended with one.
     handover_order: Signed[Order] | None = field(default=None, compare=False)
+    # The owner's verified statement that the run has no further round or verdict.
+    closing: Signed[ClosingStatement] | None = field(default=None, compare=False)
 
     @property
     def finalization(self) -> Finalization:
         return self.certificate.finalization
 
     @property
-    def handover(self) -> HandOver | None:
-        return cast(HandOver, self.handover_order.body.action) if self.handover_order else None
+    def successor_urls(self) -> tuple[str, ...]:
+        if self.closing and self.closing.body.successor_urls:
+            return self.closing.body.successor_urls
+        order = self.handover_order
+        return cast(HandOver, order.body.action).replica_urls if order else ()
 
     @property
     def has_advisory(self) -> bool:
-        stated: list[Finalization | AncestorStatus] = [
-            self.finalization,
-            *self.finalization.ancestors,
-        ]
-        return any(item.advisories or item.withdrawals for item in stated)
+        return bool(self.list_advisories() or self.list_withdrawals())
+
+    def list_advisories(self) -> list[Advisory]:
+        """Include those of the closing statement, as `list_withdrawals` does."""
+        number = self.finalization.round_number
+        later = self.closing.body.list_advisories(number) if self.closing else ()
+        return list(dict.fromkeys((*self.finalization.advisories, *later)))
+
+    def list_withdrawals(self) -> list[Withdraw]:
+        number = self.finalization.round_number
+        later = self.closing.body.list_withdrawals(number) if self.closing else ()
+        return list(dict.fromkeys((*self.finalization.withdrawals, *later)))
+
+    def list_logged_ancestors(self) -> tuple[AncestorStatus, ...]:
+        """Include what the ledger had logged by its closing."""
+        later = self.closing.body.certificate.finalization.ancestors if self.closing else ()
+        return (*self.finalization.ancestors, *later)
+
+    @property
+    def has_voided_passes(self) -> bool:
+        """Whether the closing statement contradicts a count of 0 unaudited contributions."""
+        finalization = self.finalization
+        return bool(
+            self.closing
+            and not finalization.unaudited_count
+            and finalization.round_number > self.closing.body.fully_verified_round
+        )
+
+    def build_status(self) -> AncestorStatus:
+        """Return what a run that continues this checkpoint inherits."""
+        return structs.replace(
+            build_status(self.run.manifest, self.finalization),
+            advisories=tuple(self.list_advisories()),
+            unaudited_count=max(self.finalization.unaudited_count, int(self.has_voided_passes)),
+            withdrawals=tuple(self.list_withdrawals()),
+        )
 
     def list_unanswered_checks(self) -> tuple[str, ...]:
         """Return keys of `findings.CHECK_DESCRIPTIONS`, for a certificate from a server."""
-        names = () if self.attestation else ("newer_advisories",)
+        names = () if self.attestation or self.closing else ("newer_advisories",)
         return (*names, "latest_round") if self.may_be_superseded else names
 
     @property

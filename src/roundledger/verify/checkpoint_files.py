@@ -42,6 +42,7 @@ from roundledger.verify.certificates import (
     verify_certificate,
     verify_handover,
 )
+from roundledger.verify.closings import SignedClosing, add_closing
 from roundledger.verify.proof_files import CertificateEvidence
 from roundledger.verify.reporting import label_errors, require_regular_file
 
@@ -79,6 +80,8 @@ class _Descendant(Record, frozen=True, tag="descendant"):
 class _Provenance(NamedRecord, frozen=True, kw_only=True):
     # As in `Ancestry`.
     ancestors: tuple[Certificate, ...] = ()
+    # Of the run itself and of ancestors.
+    closings: tuple[SignedClosing, ...] = ()
     handover: Signed[Order] | None = None
     source: _Source
 
@@ -143,7 +146,11 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
 def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
     ancestors = tuple(item.certificate for item in loaded.ancestry.certificates)
     handover = loaded.certificate.handover_order if loaded.certificate else None
-    provenance = _Provenance(ancestors=ancestors, handover=handover, source=_build_source(loaded))
+    closing = loaded.certificate.closing if loaded.certificate else None
+    closings = (*filter(None, [closing]), *loaded.ancestry.closings)
+    provenance = _Provenance(
+        ancestors=ancestors, closings=closings, handover=handover, source=_build_source(loaded)
+    )
     return CheckpointMetadata(3, _NamedSource(provenance))
 
 
@@ -198,7 +205,9 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
         certificate = verify_certificate(source.certificate, owner_key)
         if isinstance(source, _AttestedCertificate):
             certificate = verify_attestation(certificate, source.attestation)
-        certificate = verify_handover(certificate, provenance.handover)
+        certificate = add_closing(
+            verify_handover(certificate, provenance.handover), provenance.closings
+        )
         run, finalization = certificate.run, certificate.finalization
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
     else:
@@ -208,6 +217,8 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
     if weights.stripe_digests != checkpoint.stripe_weights:
         raise VerificationError(f"the tensors are not the weights of round {round_number}")
     ancestry = verify_ancestry(run.manifest, provenance.ancestors)
+    logged = certificate.list_logged_ancestors() if certificate else ()
+    ancestry = ancestry.add_logged(logged).add_closings(run.manifest, provenance.closings)
     return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
 
 

@@ -32,6 +32,12 @@ from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_directory import list_file_names, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.checkpoint_source import fetch_source
+from roundledger.verify.closings import (
+    add_closing,
+    fetch_closings,
+    find_closing,
+    get_last_certificate,
+)
 from roundledger.verify.downloads import fetch_newest_certificate, fetch_verified_certificate
 from roundledger.verify.model_card import (
     describe_advisory,
@@ -117,10 +123,11 @@ async def fetch_checkpoint(
     """
     output_directory = Path(output_directory)
     check_unused(output_directory, list_file_names(run.manifest.recipe))
-    if non_final := await _select_non_final_round(session, run, selection):
+    is_closed = find_closing(selection.ancestors.closings, run.run_id)
+    if not is_closed and (non_final := await _select_non_final_round(session, run, selection)):
         certificate, (round_number, checkpoint, notices) = None, non_final
     else:
-        certificate = await fetch_newest_certificate(session, run, selection.round_number)
+        certificate = await _fetch_certificate(session, run, selection.round_number, selection)
         async with AsyncExitStack() as stack:
             if successor := await _find_successor(stack, session, certificate, selection):
                 fetched = await fetch_checkpoint(
@@ -131,9 +138,10 @@ async def fetch_checkpoint(
         certificate = await _select_certificate(session, certificate, selection)
         finalization, notices = certificate.finalization, []
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
-    logged = (
-        certificate.finalization if certificate else await Reader(session).fetch_incidents()
-    ).ancestors
+    if certificate:
+        logged = certificate.list_logged_ancestors()
+    else:
+        logged = (await Reader(session).fetch_incidents()).ancestors
     ancestry = await fetch_ancestry(run.manifest, selection.ancestors, logged=logged)
     _check_ancestry(ancestry, selection)
     recipe = run.manifest.recipe
@@ -214,13 +222,26 @@ async def _select_non_final_round(
     return round_number, build_checkpoint(commit.results), notices
 
 
+async def _fetch_certificate(
+    session: Session, run: Run, round_number: int | None, selection: Selection
+) -> VerifiedCertificate:
+    """A closing statement replaces the majority that would confirm it as current."""
+    if not (closing := find_closing(selection.ancestors.closings, run.run_id)):
+        certificate = await fetch_newest_certificate(session, run, round_number)
+        closings = await fetch_closings(session) if certificate.attestation else ()
+        return add_closing(certificate, closings)
+    if round_number in (None, closing.body.final_round):
+        return get_last_certificate(closing)
+    return add_closing(await fetch_verified_certificate(session, run, round_number), [closing])
+
+
 async def _find_successor(
     stack: AsyncExitStack, session: Session, latest: VerifiedCertificate, selection: Selection
 ) -> Connection | None:
     """Connect to the successor of `latest.run`, if it has a later round that `selection` allows."""
-    if selection.round_number is not None or not (handover := latest.handover):
+    if selection.round_number is not None or not latest.successor_urls:
         return None
-    run, urls = latest.run, handover.replica_urls
+    run, urls = latest.run, latest.successor_urls
     try:
         successor = await stack.enter_async_context(
             connect_run(urls, run.manifest.owner_key, system_roots=True, on_retry=session.on_retry)
@@ -247,11 +268,15 @@ async def _select_certificate(
     if (
         selection.fully_verified
         and selection.round_number is None
-        and certificate.finalization.unaudited_count
+        and (certificate.finalization.unaudited_count or certificate.has_voided_passes)
     ):
-        found = (await find_fully_verified(session, certificate)).finalization.round_number
+        found: int = 1
+        if certificate.closing:
+            found = max(1, certificate.closing.body.fully_verified_round)
+        else:
+            found = (await find_fully_verified(session, certificate)).finalization.round_number
         certificate = replace(
-            await fetch_newest_certificate(session, certificate.run, found),
+            await _fetch_certificate(session, certificate.run, found, selection),
             may_be_superseded=certificate.may_be_superseded,
         )
     finalization = certificate.finalization
@@ -261,13 +286,19 @@ async def _select_certificate(
             f"{finalization.lineage_contribution_count} contributions up to round "
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
-    _check_advisories(finalization.round_number, finalization.advisories, selection)
-    _check_withdrawals(certificate.run.run_id, finalization.withdrawals, selection)
+    if selection.fully_verified and certificate.has_voided_passes:
+        raise CheckpointRefusedError(
+            f"a conviction has voided audits up to round {finalization.round_number}, so neither "
+            "it nor a later round is fully verified"
+        )
+    _check_advisories(finalization.round_number, certificate.list_advisories(), selection)
+    _check_withdrawals(certificate.run.run_id, certificate.list_withdrawals(), selection)
     if certificate.list_unanswered_checks() and not selection.skip_freshness:
         raise UnavailableError(
             "no majority of replicas signed that the certificate of round "
             f"{finalization.round_number} is current, so an advisory or a later round may exist; "
-            "try another URL, or pass --skip-freshness"
+            "try another URL, or pass --closing with the owner's closing statement, or "
+            "--skip-freshness"
         )
     return certificate
 

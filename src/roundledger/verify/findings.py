@@ -1,5 +1,6 @@
 """What `roundledger verify` establishes about a file, and what it leaves unchecked."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run, verify_manifest
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, WrongNodeError
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.verify import proof_files
 from roundledger.verify.absence import verify_absence
@@ -25,6 +26,7 @@ from roundledger.verify.certificates import (
 )
 from roundledger.verify.checkpoint_directory import verify_companion_files
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
+from roundledger.verify.closings import SignedClosing, add_closing, fetch_closings
 from roundledger.verify.downloads import (
     fetch_conviction_notice,
     fetch_credit_evidence,
@@ -47,7 +49,7 @@ CHECK_DESCRIPTIONS = {
     "operation": "executing the operation contradicts the signer's claims",
     "conflict": "the two headers are different results for one slot",
     "conviction": "the ledger convicted the signer, and had enrolled that key for the participant",
-    "newer_advisories": "advisories logged after the file was written (with --url)",
+    "newer_advisories": "advisories logged after the file was written (with --url or --closing)",
     "replica_keys": "the owner had not replaced the keys of the replicas that signed",
     "ledger": "the current ledger contains the certified one (with --url)",
     "latest_round": "no later round is final",
@@ -85,7 +87,20 @@ class Findings:
 
     def add_check(self, name: str) -> "Findings":
         not_run = tuple(item for item in self.checks_not_run if item != name)
-        return replace(self, checks_run=(*self.checks_run, name), checks_not_run=not_run)
+        checks_run = tuple(dict.fromkeys((*self.checks_run, name)))
+        return replace(self, checks_run=checks_run, checks_not_run=not_run)
+
+    def add_closings(self, closings: Sequence[SignedClosing]) -> "Findings":
+        """Include the statement of the run itself, which lists every advisory."""
+        if self.certificate is None:
+            return self
+        certificate = add_closing(self.certificate, closings)
+        if not certificate.closing:
+            return self
+        ancestry = self.ancestry.add_logged(certificate.list_logged_ancestors())
+        return replace(
+            self.add_check("newer_advisories"), certificate=certificate, ancestry=ancestry
+        )
 
     def add_ancestry(self, ancestry: Ancestry) -> "Findings":
         is_checked = ancestry.list_statuses() and not ancestry.unchecked
@@ -119,6 +134,17 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
     return findings
 
 
+async def refresh_from_successor(session: Session, findings: Findings) -> Findings:
+    """After a restore, the run's URL serves its successor, which has the closing statement."""
+    findings = findings.add_closings(await fetch_closings(session))
+    if not (findings.certificate and findings.certificate.closing):
+        raise WrongNodeError(
+            "the server has another run, and no closing statement of run "
+            f"{findings.run.run_id.hex()}"
+        )
+    return findings
+
+
 def verify_file(path: Path, owner_key: PublicKey) -> Findings:
     """Verify a proof file, a checkpoint file or the directory of a fetched checkpoint."""
     if is_checkpoint_path(path):
@@ -135,9 +161,9 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
         findings = findings.add_check("companion_files")
     else:
         findings = replace(findings, checks_not_run=("companion_files", *findings.checks_not_run))
-    return replace(
-        findings, kind="checkpoint", ancestry=loaded.ancestry.add_logged(findings.ancestry.logged)
-    )
+    findings = replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
+    closing = loaded.get_certificate().closing
+    return findings.add_closings([closing] if closing else [])
 
 
 def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Findings:

@@ -42,11 +42,28 @@ def describe_losses(certificate: VerifiedCertificate | None) -> list[str]:
     return [f"Held-out loss: {describe_loss(attestation.loss, attestation.best_loss)}."]
 
 
-def describe_handover(certificate: VerifiedCertificate | None) -> list[str]:
-    if not (certificate and certificate.handover):
+def describe_ending(certificate: VerifiedCertificate | None) -> list[str]:
+    """Return what the owner has signed about the end of the run, beyond the certificate."""
+    if certificate is None:
         return []
-    urls = " or ".join(map(_format_code, certificate.handover.replica_urls))
-    return [f"This run has ended. Its successor, at {urls}, has any later checkpoints."]
+    stated = certificate.finalization
+    advisories, withdrawals = certificate.list_advisories(), certificate.list_withdrawals()
+    sentences = [
+        *(describe_advisory(item) for item in advisories if item not in stated.advisories),
+        *(describe_withdrawal(item) for item in withdrawals if item not in stated.withdrawals),
+    ]
+    if certificate.has_voided_passes:
+        sentences.append("A later conviction has voided some of the counted audits.")
+    if closing := certificate.closing:
+        sentences.append(
+            f"The owner has closed this run ({closing.body.reason}) after round "
+            f"{closing.body.final_round}, and lists no other advisory for this round."
+        )
+    if urls := " or ".join(map(_format_code, certificate.successor_urls)):
+        sentences.append(
+            f"This run has ended. Its successor, at {urls}, has any later checkpoints."
+        )
+    return sentences
 
 
 def describe_first_fake(advisories: Sequence[Advisory]) -> str:
@@ -140,8 +157,9 @@ def _describe_attestation(certificate: VerifiedCertificate) -> list[str]:
 
 def _describe_ancestors(loaded: LoadedCheckpoint) -> list[str]:
     """`verify` compares cards, so this uses only what the checkpoint's file holds."""
-    logged = loaded.certificate.finalization.ancestors if loaded.certificate else ()
+    logged = loaded.certificate.list_logged_ancestors() if loaded.certificate else ()
     stored = Ancestry(loaded.ancestry.certificates, logged=logged)
+    stored = stored.add_closings(loaded.run.manifest, loaded.ancestry.closings)
     if statuses := stored.list_statuses():
         is_closed = not statuses[-1].parent and all(item.is_closed for item in statuses)
         notes = [] if is_closed else ["An ancestor can have a newer advisory by now."]
@@ -164,7 +182,7 @@ def _describe_trust(loaded: LoadedCheckpoint, notices: Sequence[str]) -> list[st
         *(f"- {sentence}" for sentence in describe_audits(finalization)),
         *(f"- {sentence}" for sentence in _describe_attestation(loaded.certificate)),
         *(f"- {sentence}" for sentence in _describe_ancestors(loaded)),
-        *(f"- {sentence}" for sentence in describe_handover(loaded.certificate)),
+        *(f"- {sentence}" for sentence in describe_ending(loaded.certificate)),
         "",
         "A contribution that nobody re-executed can be a fake. Obtain the owner's key from the",
         "owner, and add `--url` to look for newer advisories:",

@@ -20,7 +20,7 @@ from roundledger.ledger.related_runs.verdicts import select_new_verdicts
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.certificates import AncestorStatus
-from roundledger.protocol.closing import ClosingStatement
+from roundledger.protocol.closing import ClosingStatement, build_closed_status
 from roundledger.protocol.entries import RecordClosing, RecordReport
 from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -102,24 +102,12 @@ def _judge_closing(state: LedgerState, closing: ClosingStatement) -> _Effect:
             f"run {run_id.hex()} is no known ancestor; submit the nearer ones' statements first"
         )
     link = state.related.ancestors[depth].link
-    is_same_round = closing.final_round == link.round_number
-    if closing.final_round < link.round_number or (
-        is_same_round and finalization.checkpoint.compute_digest() != link.checkpoint_digest
-    ):
+    if not closing.admits_checkpoint(link.round_number, link.checkpoint_digest):
         raise RejectedCommandError(
             f"the closed run lacks the checkpoint of round {link.round_number} that its "
             "successor continues"
         )
-    is_fully_verified = link.round_number <= closing.fully_verified_round
-    status = replace(
-        build_status(manifest, finalization),
-        advisories=tuple(closing.list_advisories(link.round_number)),
-        is_closed=True,
-        round_number=link.round_number,
-        # For an earlier round than the last, this is an upper bound.
-        unaudited_count=0 if is_fully_verified else max(1, finalization.unaudited_count),
-        withdrawals=tuple(closing.list_withdrawals(link.round_number)),
-    )
+    status = build_closed_status(closing, link.round_number)
     statuses, as_of_index = (status, *finalization.ancestors), finalization.as_of.log_index
     return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, closing.verdicts)
 

@@ -1,0 +1,155 @@
+"""A closing statement stands in for the servers of a finished run."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.storage.closing_files import write_closing_file
+from roundledger.verify.ancestry import AncestorSources
+from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.findings import refresh_from_successor, verify_file
+from tests.client.scenarios import start_auditors, wait_for_completion
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import SimulatedLoop
+from tests.support.commands import run_command
+from tests.support.related_runs import sign_closing
+from tests.support.runs import build_test_run, derive_key
+from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT, FinishedRun
+
+
+@pytest.fixture
+def close_run(finished_run):
+    """Return a function that signs a statement whose only advisory is that of `fake_round`."""
+    last = finished_run.query_cluster(fetch_verified_certificate).finalization
+
+    def sign_statement(fake_round=FAKE_ROUND, finalization=last, **fields):
+        (advisory,) = last.advisories
+        advisory = replace(advisory, slot=replace(advisory.slot, round_number=fake_round))
+        keyed_run = finished_run.cluster.keyed_run
+        return sign_closing(keyed_run, finalization, advisories=(advisory,), **fields)
+
+    return sign_statement
+
+
+@pytest.fixture(scope="module")
+def successor(finished_run):
+    """It continues round 2, and its parent does not answer."""
+    parent = finished_run.query_cluster(fetch_verified_certificate, 2)
+    policy = replace(parent.run.manifest.policy, start_host_count=1, last_round=1)
+    link = ParentLink(parent.run.run_id, 2, parent.finalization.checkpoint.compute_digest(), 0)
+    keyed_run = build_test_run(policy)
+    run = sign_manifest(replace(keyed_run.run.manifest, parent=link), derive_key("owner"))
+    cluster = SimulatedCluster(SimulatedLoop(0), dataclasses.replace(keyed_run, run=run))
+
+    async def play_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+
+    cluster.loop.run_until_complete(play_scenario())
+    yield FinishedRun(cluster, None, None)
+    cluster.loop.close()
+
+
+def select_with(closing, **fields):
+    return Selection(ancestors=AncestorSources(closings=[closing]), **fields)
+
+
+def serve_as_mirror(endpoint, request, reply):
+    if endpoint.name in ("get_attestation", "get_ledger_notice"):
+        raise NotFoundError("a mirror cannot sign")
+    return reply
+
+
+def test_fetch_from_a_mirror_needs_no_majority_with_the_statement(
+    finished_run, close_run, tmp_path
+):
+    def fetch_round(name, closing, **fields):
+        selection = select_with(closing, **fields)
+        return finished_run.query_mirror(
+            serve_as_mirror, fetch_checkpoint, tmp_path / name, selection
+        )
+
+    assert fetch_round("last", close_run(), allow_advisory=True).round_number == ROUND_COUNT
+    assert fetch_round("clean", close_run(), round_number=2).checks_not_run == ()
+    findings = verify_file(tmp_path / "clean", finished_run.owner_key)
+    assert "newer_advisories" in findings.checks_run and not findings.has_advisory
+    with pytest.raises(CheckpointRefusedError, match="round 1 holds a proved fake"):
+        fetch_round("refused", close_run(fake_round=1), round_number=2)
+    fetch_round("fake", close_run(fake_round=1), round_number=2, allow_advisory=True)
+    assert "proved fake" in (tmp_path / "fake/README.md").read_text()
+    assert verify_file(tmp_path / "fake", finished_run.owner_key).has_advisory
+
+
+def test_statement_overrides_the_audit_counts_of_a_certificate(finished_run, close_run, tmp_path):
+    first = finished_run.query_cluster(fetch_verified_certificate, 1).finalization
+    first = replace(first, lineage_reexecuted_count=first.lineage_contribution_count)
+    selection = select_with(
+        close_run(finalization=first, fully_verified_round=0), fully_verified=True
+    )
+    with pytest.raises(CheckpointRefusedError, match="voided audits"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
+
+
+def test_statement_of_another_signer_is_refused(finished_run, close_run, tmp_path):
+    forged = derive_key("stranger").sign(finished_run.cluster.run.run_id, close_run().body)
+    with pytest.raises(VerificationError, match="closing signature"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, select_with(forged))
+
+
+def test_verify_takes_advisories_and_forks_from_the_statement(finished_run, close_run, tmp_path):
+    model, closing_path = tmp_path / "model", tmp_path / "closing.bin"
+    finished_run.query_cluster(fetch_checkpoint, model, Selection(2))
+    first = finished_run.query_cluster(fetch_verified_certificate, 1).finalization
+    options = "--owner-key", finished_run.owner_key.hex(), "--closing", closing_path
+    for closing, exit_status in [
+        (close_run(), 0),
+        (close_run(fake_round=2), 3),
+        (close_run(finalization=first), 4),
+    ]:
+        write_closing_file(closing_path, closing)
+        assert run_command("verify", model, *options).returncode == exit_status
+
+
+def test_statement_of_an_ancestor_replaces_its_servers(
+    successor, finished_run, close_run, tmp_path
+):
+    def fetch_latest(name, selection):
+        return successor.query_cluster(fetch_checkpoint, tmp_path / name, selection)
+
+    with pytest.raises(UnavailableError, match="--closing"):
+        fetch_latest("refused", Selection())
+    assert fetch_latest("clean", select_with(close_run())).checks_not_run == ()
+    findings = verify_file(tmp_path / "clean", successor.owner_key)
+    assert findings.ancestry.unchecked is None and not findings.has_advisory
+    selection = select_with(close_run(fake_round=2))
+    with pytest.raises(CheckpointRefusedError, match=r"ancestor run .* has an advisory"):
+        fetch_latest("refused", selection)
+    fetch_latest("fake", dataclasses.replace(selection, allow_advisory=True))
+    assert verify_file(tmp_path / "fake", successor.owner_key).has_advisory
+    first = finished_run.query_cluster(fetch_verified_certificate, 1).finalization
+    with pytest.raises(ForkError):
+        fetch_latest("refused", select_with(close_run(finalization=first)))
+
+
+def test_url_that_now_serves_the_successor_supplies_the_statement(
+    successor, finished_run, close_run, tmp_path
+):
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(2))
+    findings, closing = verify_file(tmp_path, finished_run.owner_key), close_run(fake_round=2)
+
+    def refresh(session, _):
+        return refresh_from_successor(session, findings)
+
+    def add_closing(endpoint, request, reply):
+        return replace(reply, closings=(closing,))
+
+    with pytest.raises(UnavailableError, match="no closing statement"):
+        successor.query_cluster(refresh)
+    assert successor.query_mirror(add_closing, refresh).has_advisory
