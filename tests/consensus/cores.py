@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.leadership import Leadership
-from roundledger.consensus.log import StoredState
+from roundledger.consensus.log import Provenance, StoredState
 from roundledger.consensus.messages import AppendReply, AppendRequest, VoteReply, VoteRequest
 from roundledger.consensus.settings import LogSettings
 from tests.consensus.cluster import SafetyError
@@ -59,13 +59,18 @@ class Node:
     def stop(self):
         self.is_up = False
 
-    def restart(self, disk=None):
+    def restart(self, disk=None, provenance=None):
         """Start a new process. The outstanding write of the old one is lost."""
         if disk:
             self.disk, self.has_lost_state = disk, True
         group = self.group
         self.core = Consensus(
-            self.index, len(group.nodes), self.disk[0], group.settings, group.random
+            self.index,
+            len(group.nodes),
+            self.disk[0],
+            group.settings,
+            group.random,
+            provenance or Provenance(),
         )
         self.is_up, self.write, self.checked_index = True, None, 0
         self.collect_output()

@@ -1,0 +1,113 @@
+"""Runs `transcripts/*.txt`, which state the rules of consensus by example.
+
+A line that starts with `>` is a method of `Interpreter` with its arguments, and the indented lines
+below it are its expected output. `python -m tests.consensus.test_transcripts` rewrites those.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from roundledger.consensus.log import Provenance
+from tests.consensus.cores import EMPTY_DISK, NAMES, Group, format_entry
+
+PATHS = sorted((Path(__file__).parent / "transcripts").glob("*.txt"))
+INDENT = "  "
+
+
+class Interpreter:
+    def start(self, replica_count):
+        """Start replicas on empty disks."""
+        self._group = Group(int(replica_count))
+
+    def elect(self, name):
+        """Let the replica win an election, without printing the messages."""
+        self._group.elect(*self._select_nodes(name))
+
+    def expire(self, names):
+        """Let the election timeouts of the replicas pass."""
+        for node in self._select_nodes(names):
+            node.expire_election_timeout()
+
+    def tick(self, name):
+        self._select_nodes(name)[0].tick()
+
+    def propose(self, name, text):
+        self._select_nodes(name)[0].propose(text)
+
+    def deliver(self):
+        """Deliver messages until none is left. No write ends meanwhile."""
+        self._group.deliver_all()
+        return self._group.take_transcript()
+
+    def drop(self):
+        """Lose the messages that are in flight."""
+        self._group.envelopes.clear()
+
+    def sync(self, names):
+        """End the outstanding write of each replica."""
+        for node in self._select_nodes(names):
+            node.finish_write()
+
+    def settle(self):
+        """Deliver messages and end writes, without printing them."""
+        self._group.settle()
+        self._group.transcript.clear()
+
+    def wait(self, duration_ms):
+        """Tick and settle for `duration_ms`."""
+        self._group.run_for(int(duration_ms))
+        self._group.transcript.clear()
+
+    def stop(self, names):
+        for node in self._select_nodes(names):
+            node.stop()
+
+    def save_disks(self):
+        self._saved_disks = [node.disk for node in self._group.nodes]
+
+    def restart(self, names, disk_kind="own"):
+        """`disk_kind` is own, empty, snapshot (the saved disk) or copy (a detected one)."""
+        for node in self._select_nodes(names):
+            disk = None if disk_kind == "own" else EMPTY_DISK
+            if disk_kind in ("snapshot", "copy"):
+                disk = self._saved_disks[node.index]
+            node.restart(disk, Provenance(is_copy=disk_kind == "copy"))
+
+    def show(self):
+        """Print each replica's role and log. `|` marks a commit index before the end."""
+        return [self._describe_node(node) for node in self._group.nodes]
+
+    def _select_nodes(self, names):
+        return [self._group.nodes[NAMES.index(name)] for name in names.split(",")]
+
+    def _describe_node(self, node):
+        if not node.is_up:
+            return f"{NAMES[node.index]} stopped"
+        log = node.core.log
+        entries = [format_entry(node.get_entry(i)) for i in range(1, log.last_index + 1)]
+        entries.insert(log.commit_index, "|")
+        role = "leader" if node.is_leader else "active" if node.is_active else "inactive"
+        return f"{NAMES[node.index]} {role:8} {' '.join(entries).removesuffix(' |')}"
+
+
+def run_transcript(text):
+    """Return `text` with the actual output below each command."""
+    interpreter, lines = Interpreter(), []
+    for line in text.splitlines():
+        if not line.startswith(INDENT):
+            lines.append(line)
+        if line.startswith(">"):
+            command, *arguments = line[1:].split()
+            lines += [INDENT + item for item in getattr(interpreter, command)(*arguments) or ()]
+    return "\n".join(lines) + "\n"
+
+
+@pytest.mark.parametrize("path", PATHS, ids=lambda path: path.stem)
+def test_transcript(path):
+    assert run_transcript(expected := path.read_text()) == expected
+
+
+if __name__ == "__main__":
+    for transcript_path in PATHS:
+        transcript_path.write_text(run_transcript(transcript_path.read_text()))
