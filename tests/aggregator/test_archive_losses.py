@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
-from roundledger.server.aggregator.repair import archive_scrubber, archiver, compaction
+from roundledger.server.aggregator.repair import archive_checks, archiver, compaction
 from roundledger.server.aggregator.store import archived_rounds
 from roundledger.server.aggregator.store.archive import (
     BrokenObjectError,
@@ -49,7 +49,7 @@ def fail_reads(archive, keys, error_type=BrokenObjectError):
 
 
 def reduce_block_size(monkeypatch, byte_count):
-    for module in archived_rounds, archive_scrubber, archiver, compaction:
+    for module in archived_rounds, archive_checks, archiver, compaction:
         monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", byte_count, raising=False)
 
 

@@ -98,7 +98,7 @@ async def test_failing_rounds_do_not_starve_the_repair_of_another():
         attempted_rounds.add(round_number)
         raise UnavailableError("no copy is reachable")
 
-    member._keeper._complete_round = fail_repair
+    member.maintenance.final_rounds._complete_round = fail_repair
     for round_number in range(1, 41):
         member.store.record_damage(round_number)
     await asyncio.sleep(60)

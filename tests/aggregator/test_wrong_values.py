@@ -146,7 +146,7 @@ async def test_a_huge_number_in_the_ledger_state_sizes_no_allocation(field_name)
         await anext(member.store.iterate_payloads(member.stripe.extract_commit(state.final_commit)))
     if field_name == "round_number":
         with pytest.raises(UnavailableError, match="exceeds head_round"):
-            await member._keeper.reconcile()
+            member.maintenance.final_rounds.repair.list_rounds()
 
 
 @run_simulated

@@ -205,7 +205,7 @@ def forget_late_headers(*_):
     pass
 
 
-@register_bug("repair", "server.aggregator.repair.final_rounds:HistoryKeeper._complete_round")
+@register_bug("repair", "server.aggregator.repair.final_rounds:FinalRoundRepairer._complete_round")
 def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *arguments):
     is_local = round_number in keeper._store.rounds.list_rounds()
     if is_local:

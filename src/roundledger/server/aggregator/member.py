@@ -17,23 +17,11 @@ from roundledger.server.aggregator.ingest.uploads import UploadHandler
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.abandoned_commits import AbandonedCommitRepairer
 from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
-from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
-from roundledger.server.aggregator.repair.archiver import Archiver
-from roundledger.server.aggregator.repair.backup_uploads import BackupUploader
-from roundledger.server.aggregator.repair.backups import scrub_backups
-from roundledger.server.aggregator.repair.eviction import BackupEvictor
-from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
-from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
-from roundledger.server.aggregator.repair.kept_updates import RemovedDataKeeper
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
-from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
+from roundledger.server.aggregator.repair.maintenance import Maintenance, StripeParts
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
-from roundledger.server.aggregator.repair.pruner import Pruner
-from roundledger.server.aggregator.repair.recovery_copies import LedgerCopier, StateCopier
-from roundledger.server.aggregator.repair.scrubber import Scrubber
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.serve.downloads import DownloadHandler
 from roundledger.server.aggregator.serve.group import GroupHandler
@@ -41,24 +29,20 @@ from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsB
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.catalog import (
     RoundState,
-    RoundTask,
 )
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
-from roundledger.server.aggregator.store.recovery_archive import RecoveryObjects
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.tasks import ChangeSignal
+from roundledger.server.aggregator.tasks import BACKGROUND_PAUSE_MS, ChangeSignal
 from roundledger.server.node import NodeContext
 from roundledger.training.aggregation import InitialStripeSource
 
 # These limits apply to the whole process, and leave worker threads free for the open round.
 MAX_CONCURRENT_READS = 3
 MAX_CONCURRENT_MEASUREMENTS = 2
-# Work that is off a round's critical path does not run at each of its thousands of changes.
-BACKGROUND_PAUSE_MS = 20
 
 
 @dataclass(frozen=True)
@@ -119,14 +103,25 @@ class GroupMember:
         )
 
         self.guard = guard = LedgerGuard(store, context.problems)
-        self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)
-        self._removed_data = RemovedDataKeeper(store, peers, self._keeper)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
-        self._lost_rounds = LostRoundRepairer(
-            store, peers, self._keeper, deriver, self._restorer, context.problems
-        )
         self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
+        loader = shared.load_initial_weights
+        self.maintenance = Maintenance(
+            StripeParts(
+                context,
+                store,
+                states,
+                self._weights_store,
+                peers,
+                pacer,
+                deriver,
+                self._restorer,
+                guard,
+                loader if isinstance(loader, InitialStateFiles) else None,
+                shared.state_copy_lock,
+            )
+        )
 
         self._weights = weights = WeightsBuilder(
             store, states, self._weights_store, deriver, shared.rebuild_permits
@@ -150,65 +145,27 @@ class GroupMember:
         headers = await self.store.rounds.recover()
         await self.guard.check_history(self.states.get_snapshot_round())
         await self.states.delete_foreign_snapshots()
-        await self._keeper.recover()
+        await self.maintenance.final_rounds.recover()
         for header in headers:
             self.pending.register(header, log_index=0)
 
     async def run(self) -> None:
-        store, states, context = self.store, self.states, self._shared.context
-        scrubber = Scrubber(store, states, self._weights_store, context.random, self._shared.pacer)
+        store = self.store
         reconcilers = [
-            scrubber.repair_segments,
-            states.reconcile_snapshots,
+            self._repairer.repair_segments,
+            self.states.reconcile_snapshots,
             self._sums.reconcile_files,
             self._weights.reconcile_files,
             self._repairer.reconcile,
             self._repairer.reconcile_uncopied_rounds,
-            self._keeper.reconcile,
-            self._lost_rounds.reconcile,
-            AbandonedCommitRepairer(store, self.peers, self.deriver, self._restorer).reconcile,
             self._final_state.reconcile,
             AbandonedUploadCollector(store, self.pending).reconcile,
         ]
-        if store.archive:
-            reconcilers.append(self._removed_data.reconcile)
-        if retention_rounds := self.stripe.settings.retention_rounds:
-            reconcilers.append(Pruner(store, self.peers, retention_rounds).reconcile)
         async with asyncio.TaskGroup() as tasks:
-            if archive := store.archive:
-                pacer = self._shared.pacer
-                archiver = Archiver(
-                    store, archive, states, self.peers, pacer, self.guard, context.problems
-                )
-                tasks.create_task(archiver.run())
-                tasks.create_task(ArchiveScrubber(store, archive, self.peers, context.random).run())
-                tasks.create_task(
-                    scrub_backups(store, self.peers, context.random, self._removed_data.scrub_round)
-                )
-                evictor = BackupEvictor(store, context.problems, self._removed_data.forget_round)
-                tasks.create_task(evictor.run())
-                objects = RecoveryObjects(archive.client, context.run.run_id)
-                lock = self._shared.state_copy_lock
-                tasks.create_task(
-                    StateCopier(store, states, objects, self.peers, pacer, lock).run()
-                )
-                if self.stripe.index == 0:
-                    rank = self.peers.get_rank(0)
-                    copier = LedgerCopier(
-                        store.ledger, objects, self.stripe.settings, rank, context.problems
-                    )
-                    tasks.create_task(copier.run())
-            if remote := store.remote_backups:
-                tasks.create_task(BackupUploader(store, remote, self._shared.pacer).run())
-            if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
-                initial = InitialStateRepairer(store, self.peers, files, context.problems)
-                tasks.create_task(initial.scrub_files())
-                tasks.create_task(initial.repair_files())
+            tasks.create_task(self.maintenance.run())
             tasks.create_task(store.rounds.run())
             tasks.create_task(self.replicator.relay.run())
             tasks.create_task(self.replicator.run_adoption())
-            tasks.create_task(scrubber.scrub_files())
-            tasks.create_task(scrubber.scrub_caches())
             retry_ms = self.stripe.settings.retry_interval_ms
             for reconcile in self.pending.reconcile, self.deriver.reconcile, self._notify_reporter:
                 tasks.create_task(store.changes.run_reconciler(reconcile, retry_ms))
@@ -223,10 +180,7 @@ class GroupMember:
 
     def request_repair(self, round_number: int) -> bool:
         """Give priority to a round whose read has failed. Return whether its repair advances."""
-        if not self.store.catalog.is_incomplete(round_number):
-            return False
-        self._keeper.requested_rounds.add(round_number)
-        return self._lost_rounds.is_advancing(round_number)
+        return self.maintenance.request_repair(round_number)
 
     def count_incomplete_rounds(self) -> int:
         """Return 0 only if this disk alone holds every round, and can replay any rollback.
@@ -236,20 +190,9 @@ class GroupMember:
         """
         store, state = self.store, self.store.ledger.state
         unlisted_count = max(0, state.final_round - store.catalog.listed_round)
-        numbers = set(store.catalog.list_rounds(RoundState.INCOMPLETE, RoundState.IRREPARABLE))
+        numbers = self.maintenance.list_incomplete_rounds()
         numbers.update(
-            store.catalog.get_task_rounds(RoundTask.RECOMPUTE_PARTS),
-            (item.round_number for item in self._removed_data.list_unkept_readers()),
-            (
-                number
-                for number in store.rounds.list_rounds()
-                if number <= store.catalog.listed_round
-            ),
-            (
-                number
-                for number, item in state.rounds.items()
-                if not self._repairer.is_complete(item)
-            ),
+            number for number, item in state.rounds.items() if not self._repairer.is_complete(item)
         )
         has_states = self.is_ready() and self._final_state.can_roll_back()
         return max(len(numbers) + unlisted_count, int(not has_states))

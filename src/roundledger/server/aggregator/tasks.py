@@ -23,6 +23,8 @@ RECOVERABLE_ERRORS = (RequestError, StorageError, VerificationError)
 LOGGED_FAILURE_COUNT = 10
 # A failing item is attempted again after up to this many retry intervals.
 MAX_RETRY_INTERVALS = 16
+# Work that is off a round's critical path does not run at each of its thousands of changes.
+BACKGROUND_PAUSE_MS = 20
 
 
 class BackoffError(UnavailableError):
@@ -48,14 +50,17 @@ class ItemFailure(NamedTuple):
 class RetrySchedule(Generic[ItemT]):
     """Delays each failing item by itself, so that it neither blocks nor starves the others."""
 
-    def __init__(self, settings: AggregatorSettings) -> None:
+    def __init__(
+        self, settings: AggregatorSettings, max_intervals: int = MAX_RETRY_INTERVALS
+    ) -> None:
+        self._max_intervals = max_intervals
         self._retry_interval_ms = settings.retry_interval_ms
         self.failures: dict[ItemT, ItemFailure] = {}
 
     def record_failure(self, item: ItemT, error: Exception, min_delay_ms: int = 0) -> None:
         previous, now_ms = self.failures.get(item), get_monotonic_ms()
         count = previous.attempt_count + 1 if previous else 1
-        delay_ms = max(min_delay_ms, min(count, MAX_RETRY_INTERVALS) * self._retry_interval_ms)
+        delay_ms = max(min_delay_ms, min(count, self._max_intervals) * self._retry_interval_ms)
         # The traceback would keep a sum and a batch of payloads in memory.
         error.__context__ = error.__cause__ = None
         self.failures[item] = ItemFailure(
@@ -94,15 +99,19 @@ class ChangeSignal(ChangeNotifier):
 
     def __init__(self) -> None:
         super().__init__()
-        self._version = 0
+        self.version = 0
 
     def notify(self) -> None:
-        self._version += 1
+        self.version += 1
+        super().notify()
+
+    def recheck_conditions(self) -> None:
+        """Wake the callers of `wait_until`, without a change that reconcilers would act on."""
         super().notify()
 
     async def wait_for_next_change(self, timeout_ms: int) -> None:
-        version = self._version
-        await self.wait_until(lambda: self._version != version, timeout_ms)
+        version = self.version
+        await self.wait_until(lambda: self.version != version, timeout_ms)
 
     async def run_reconciler(
         self,
@@ -115,10 +124,10 @@ class ChangeSignal(ChangeNotifier):
         failure_count = 0
 
         def has_changed() -> bool:
-            return self._version != reconciled_version
+            return self.version != reconciled_version
 
         while True:
-            reconciled_version = self._version
+            reconciled_version = self.version
             try:
                 await reconcile()
             except RECOVERABLE_ERRORS as error:

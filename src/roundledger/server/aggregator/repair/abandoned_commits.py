@@ -19,6 +19,7 @@ from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.results import fetch_delta, fetch_struck
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.catalog import (
@@ -60,7 +61,7 @@ def _extract_accept_indexes(page: RoundSlotsReply) -> tuple[int, int, dict[int, 
 
 
 class AbandonedCommitRepairer:
-    """It stores what it recomputes in the round's upload segment, where the keeper finds it."""
+    """It stores what it recomputes in the round's upload segment, which completes it."""
 
     def __init__(
         self, store: StripeStore, peers: PeerGroup, deriver: Deriver, restorer: UpdateRestorer
@@ -70,22 +71,21 @@ class AbandonedCommitRepairer:
         self._peers = peers
         self._deriver = deriver
         self._restorer = restorer
-        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        self.repair = Repair(RepairPriority.NORMAL, self._list_rounds, self._repair_round, retries)
         # Usually the parent of the next commit to derive.
         self._latest: HeldState | None = None
 
-    async def reconcile(self) -> None:
-        numbers = sorted(self._store.catalog.get_task_rounds(RoundTask.RECOMPUTE_PARTS))
+    def _list_rounds(self) -> list[int]:
+        numbers = self._store.catalog.get_task_rounds(RoundTask.RECOMPUTE_PARTS)
         if not numbers:
             self._latest = None
         # A re-execution needs the weights of the round before.
         next_round = self._deriver.get_derived_round() + 1
-        await self._retries.attempt_all(
-            [number for number in numbers if number <= next_round], self._repair_round
-        )
+        return [number for number in numbers if number <= next_round]
 
     async def _repair_round(self, number: int) -> None:
-        # Otherwise the keeper could delete the segment without having seen the new parts.
+        # Otherwise the segment could be deleted before the result file has the new parts.
         async with self._store.history.lock_round(number):
             for item in (await self._fetch_round(number)).struck:
                 await self._repair_struck(item)

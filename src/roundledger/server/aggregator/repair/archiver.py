@@ -4,13 +4,12 @@ One member, chosen by round number, uploads; the others do so only if an object 
 wrong. Every member compares each object's digest with that of its own copy. It deletes that copy
 once it has seen the same writes again after `archive_durability_ms`, because a store can lose what
 it has acknowledged and served. See journal/archive-durability.md.
-
-Deltas and struck updates are copied before finality. Audits and replay need them after a rollback,
-and no re-execution reproduces a false update or the delta of its round.
 """
 
 import asyncio
 from dataclasses import dataclass, field
+from functools import partial
+from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
@@ -23,6 +22,7 @@ from roundledger.server.aggregator.repair.content_checks import (
 )
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import store_parity
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.store.archive import ObjectInfo, summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
@@ -30,8 +30,6 @@ from roundledger.server.aggregator.store.archived_rounds import (
     ArchivedRounds,
     build_result_objects,
     format_block_name,
-    format_delta_name,
-    format_struck_name,
 )
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
@@ -58,10 +56,6 @@ from roundledger.storage.disk import StorageError
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
-# The same for a non-final delta or struck update, besides its upload at this rate. Some stores
-# allow one write per key and second, and a versioned bucket keeps every duplicate.
-EARLY_DELAY_MS = 2_000
-MIN_UPLOAD_BYTES_PER_MS = 10_000
 POLL_INTERVAL_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
@@ -106,124 +100,80 @@ class Archiver:
         self._problems = problems
         # By round number.
         self._copies: dict[int, _RoundCopy] = {}
-        # The round number and digest of each non-final delta or struck update that was copied.
-        self._early_copies: set[tuple[int, Digest]] = set()
-        # The same for the others that this disk holds, with the time since which it does.
-        self._early_times: dict[tuple[int, Digest], int] = {}
+        self._has_complete_copy = asyncio.Event()
+        # Separate repairs keep an upload to a slow store from delaying comparisons or deletions.
         settings = store.stripe.settings
-        self._early_retries: RetrySchedule[tuple[int, Digest]] = RetrySchedule(settings)
-        self._upload_retries: RetrySchedule[int] = RetrySchedule(settings)
-        self._comparison_retries: RetrySchedule[int] = RetrySchedule(settings)
-        self._release_retries: RetrySchedule[int] = RetrySchedule(settings)
-
-    async def run(self) -> None:
-        """Separate loops keep an upload to a slow store from delaying comparisons or deletions."""
-        changes, retry_ms = self._store.changes, self._store.stripe.settings.retry_interval_ms
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(changes.run_reconciler(self._age_copies, retry_ms))
-            tasks.create_task(
-                changes.run_reconciler(self._copy_open_rounds, retry_ms, POLL_INTERVAL_MS)
-            )
-            tasks.create_task(
-                changes.run_reconciler(self._upload_rounds, retry_ms, POLL_INTERVAL_MS)
-            )
-            for reconcile in self._compare_rounds, self._release_rounds:
-                tasks.create_task(changes.run_reconciler(reconcile, retry_ms, 0, POLL_INTERVAL_MS))
-
-    async def _copy_open_rounds(self) -> None:
-        store, ledger, index = self._store, self._store.ledger, self._store.stripe.index
-        deltas = [
-            (number, commit.results[index].delta)
-            for number, round_ in ledger.state.rounds.items()
-            for commit in filter(None, (round_.commit, *ledger.list_abandoned_commits(number)))
+        self.repairs = [
+            Repair(
+                RepairPriority.NORMAL,
+                partial(self._list_uncopied_rounds, is_uploader=True),
+                self._extend_copy,
+                RetrySchedule(settings),
+            ),
+            Repair(
+                RepairPriority.NORMAL,
+                partial(self._list_uncopied_rounds, is_uploader=False),
+                self._extend_copy,
+                RetrySchedule(settings),
+                max_batch_count=MAX_AWAITED_ROUNDS,
+                poll_interval_ms=POLL_INTERVAL_MS,
+            ),
+            Repair(
+                RepairPriority.NORMAL,
+                self._list_aged_rounds,
+                self._release_round,
+                RetrySchedule(settings),
+                poll_interval_ms=POLL_INTERVAL_MS,
+            ),
         ]
-        struck = [
-            (number, item.header.update_digest)
-            for number, round_ in ledger.state.rounds.items()
-            for item in round_.struck.values()
-        ]
-        self._early_copies.intersection_update(deltas + struck)
 
-        async def copy_part(part: tuple[int, Digest]) -> None:
-            number, digest = part
-            await self._pacer.wait_for_distribution()
-            if part in deltas:
-                name, data = format_delta_name(digest), bytes(await store.read_delta(*part))
-            else:
-                name, data = format_struck_name(digest), await store.read_struck(*part)
-            await self._archive.client.ensure_object(self._archive.format_key(number, name), data)
-            self._early_copies.add(part)
-
-        now_ms, upload_ms = get_monotonic_ms(), store.stripe.delta_bytes // MIN_UPLOAD_BYTES_PER_MS
-        self._early_times = {
-            part: self._early_times.get(part, now_ms)
-            for part in deltas + struck
-            if part not in self._early_copies and store.rounds.holds(*part)
-        }
-        parts = [
-            part
-            for part, start_ms in self._early_times.items()
-            if now_ms - start_ms >= self._peers.get_rank(part[0]) * (EARLY_DELAY_MS + upload_ms)
-        ]
-        await self._early_retries.attempt_all(parts, copy_part)
+    async def age_copies(self) -> NoReturn:
+        while True:
+            await self._has_complete_copy.wait()
+            while copies := [copy for copy in self._copies.values() if copy.archived_index]:
+                await asyncio.sleep(TICK_MS / 1000)
+                for copy in copies:
+                    copy.age_ms += TICK_MS
+            self._has_complete_copy.clear()
 
     def _is_due(self, number: int) -> bool:
         return self._store.catalog.get_state(number) is RoundState.UNARCHIVED
 
-    def _list_due_rounds(self) -> list[int]:
-        return sorted(self._store.catalog.list_rounds(RoundState.UNARCHIVED))
+    def _is_copied(self, number: int) -> bool:
+        return number in self._copies and self._copies[number].archived_index is not None
 
-    async def _upload_rounds(self) -> None:
-        numbers = [number for number in self._list_due_rounds() if not self._peers.get_rank(number)]
-        await self._upload_retries.attempt_all(numbers, self._extend_copy)
+    def _list_uncopied_rounds(self, *, is_uploader: bool) -> list[int]:
+        return [
+            number
+            for number in self._store.catalog.list_rounds(RoundState.UNARCHIVED)
+            if not self._is_copied(number) and (self._peers.get_rank(number) == 0) == is_uploader
+        ]
 
-    async def _compare_rounds(self) -> None:
-        awaited_count = 0
+    async def _extend_copy(self, number: int) -> None:
+        history = self._store.history
+        if not self._is_due(number):
+            return
+        async with history.lock_round(number):
+            if self._is_due(number) and not self._is_copied(number):
+                index, copy = await history.read_index(number), self._copies.get(number)
+                if copy is None or copy.index != index:
+                    copy = self._copies[number] = _RoundCopy(index, get_monotonic_ms())
+                await self._copy_round(copy)
 
-        async def compare_round(number: int) -> None:
-            nonlocal awaited_count
-            if awaited_count < MAX_AWAITED_ROUNDS:
-                awaited_count += not await self._extend_copy(number)
-
-        numbers = filter(self._peers.get_rank, self._list_due_rounds())
-        await self._comparison_retries.attempt_all(numbers, compare_round)
-
-    async def _extend_copy(self, number: int) -> bool:
-        """Return whether the archive has the whole round."""
-        store, copy = self._store, self._copies.get(number)
-        if self._is_due(number) and not (copy and copy.archived_index):
-            async with store.history.lock_round(number):
-                if self._is_due(number):
-                    index = await store.history.read_index(number)
-                    if copy is None or copy.index != index:
-                        copy = _RoundCopy(index, get_monotonic_ms())
-                    self._copies[number] = copy
-                    await self._copy_round(copy)
-        return bool(copy and copy.archived_index)
-
-    async def _age_copies(self) -> None:
-        while copies := [copy for copy in self._copies.values() if copy.archived_index]:
-            await asyncio.sleep(TICK_MS / 1000)
-            for copy in copies:
-                copy.age_ms += TICK_MS
-
-    async def _release_rounds(self) -> None:
-        for number in self._copies.keys() - self._list_due_rounds():
+    def _list_aged_rounds(self) -> list[int]:
+        for number in [number for number in self._copies if not self._is_due(number)]:
             del self._copies[number]
         min_age_ms = compute_min_age_ms(self._store.stripe.settings.archive_durability_ms)
-        aged_copies = {
-            number: copy
+        return [
+            number
             for number, copy in self._copies.items()
             if copy.archived_index and copy.age_ms >= min_age_ms
             if not self._states.needs_updates(number)
-        }
-        await self._release_retries.attempt_all(
-            sorted(aged_copies), lambda number: self._release_round(aged_copies[number])
-        )
+        ]
 
-    async def _release_round(self, copy: _RoundCopy) -> None:
+    async def _release_round(self, number: int) -> None:
         """Delete the local copy if the archive has kept every object, or else compare it again."""
-        number = copy.index.commit.round_number
+        copy = self._copies[number]
         durability_ms = self._store.stripe.settings.archive_durability_ms
         for key, info in list(copy.objects.items()):
             current = await self._archive.client.inspect_object(key)
@@ -238,6 +188,7 @@ class Archiver:
             async with self._store.history.lock_round(number):
                 await self._delete_local_copy(copy)
         self._copies.pop(number, None)
+        self._store.changes.notify()
 
     async def _copy_round(self, copy: _RoundCopy) -> None:
         """Extend `copy` until it is complete, or an object awaits another member's upload."""
@@ -265,7 +216,7 @@ class Archiver:
             if not await self._copy_object(copy, name, data):
                 return
         copy.archived_index = archived_index
-        store.changes.notify()
+        self._has_complete_copy.set()
 
     def _build_archived_index(self, index: FinalIndex, digests: tuple[Digest, ...]) -> FinalIndex:
         if index.location is not Location.SUM:

@@ -5,11 +5,8 @@ again. See journal/archived-round-backups.md and journal/second-bucket.md.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
-from random import Random
-from typing import NoReturn
 
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.errors import VerificationError
@@ -18,7 +15,6 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP, BackupRead
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.scrubber import (
-    iterate_scrubbed_rounds,
     wait_for_rate_limit,
 )
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -36,14 +32,10 @@ from roundledger.server.aggregator.store.final_index import (
     SUM_LOCATIONS,
     FinalIndex,
 )
-from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.space import EVICTION_MARGIN_ROUNDS, SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import DamagedRecordError, StorageError
-
-# Eviction starts this many rounds before the disk would delay a new one.
-EVICTION_MARGIN_ROUNDS = 1
 
 
 async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -109,24 +101,6 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
     return await _copy_from_bucket(store, commit)
 
 
-async def scrub_backups(
-    store: StripeStore,
-    peers: PeerGroup,
-    random: Random,
-    scrub_copies: Callable[[int], Awaitable[None]],
-) -> NoReturn:
-    """Replace each missing or damaged backup, from a peer or else from the archive."""
-    while True:
-        await asyncio.sleep(store.stripe.settings.scrub_interval_ms / 1000)
-        for round_number in iterate_scrubbed_rounds(store, random):
-            byte_count = 0
-            with suppress(*RECOVERABLE_ERRORS):
-                byte_count = await _scrub_backup(store, peers, round_number)
-            await wait_for_rate_limit(store.stripe, byte_count)
-            with suppress(*RECOVERABLE_ERRORS):
-                await scrub_copies(round_number)
-
-
 def may_evict_backups(store: StripeStore) -> bool:
     return bool(store.remote_backups or store.stripe.settings.is_archive_replicated)
 
@@ -180,18 +154,11 @@ def needs_backup(store: StripeStore, commit: StripeCommit) -> bool:
     return store.stripe.settings.keep_backups and has_updates
 
 
-def count_spare_bytes(store: StripeStore) -> int:
-    """Leave space for the history bound, or each backlog would evict what was just restored."""
-    state, space = store.ledger.state, store.space
-    margin_rounds = max(EVICTION_MARGIN_ROUNDS + 1, state.policy.history_bound - len(state.rounds))
-    return space.free_bytes - space.count_required_bytes(margin_rounds)
-
-
 async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
     """Require spare space, or copies of single updates that the backup can displace."""
     if not may_evict_backups(store):
         return True
-    if count_spare_bytes(store) >= store.backups.estimate_bytes(commit):
+    if store.space.count_spare_bytes() >= store.backups.estimate_bytes(commit):
         return True
     if store.space.free_bytes >= store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS):
         files = store.backups.kept_update_files
@@ -202,29 +169,41 @@ async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
     return False
 
 
-async def _scrub_backup(store: StripeStore, peers: PeerGroup, round_number: int) -> int:
-    """Return roughly how many bytes were read."""
+async def check_backup(store: StripeStore, round_number: int) -> None:
     index = await store.history.read_index(round_number)
     commit = index.commit
     if index.location not in ARCHIVED_LOCATIONS or not needs_backup(store, commit):
-        return 0
-    byte_count = store.backups.estimate_bytes(commit)
+        return
     has_backup = await store.backups.has_backup(commit)
-    if has_backup and await store.backups.find_sum(commit):
-        return byte_count
-    store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
-    if store.catalog.is_irreparable(round_number):  # Its repair calls `ensure_backup`.
-        return byte_count
-    if not (has_backup or await _may_restore(store, commit)):
-        return 0
+    if not (has_backup and await store.backups.find_sum(commit)):
+        store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
+        # The repair of an irreparable round calls `ensure_backup`.
+        is_irreparable = store.catalog.is_irreparable(round_number)
+        if not is_irreparable and (has_backup or await _may_restore(store, commit)):
+            store.catalog.request_task(round_number, RoundTask.RESTORE_BACKUP)
+    if has_backup:
+        await wait_for_rate_limit(store.stripe, store.backups.estimate_bytes(commit))
+
+
+async def replace_backup(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
+    """Copy it from a peer, or else from the archive. After a failure, the scrubber asks again."""
+    store.catalog.finish_task(round_number, RoundTask.RESTORE_BACKUP)
     async with store.history.lock_round(round_number):
+        index = await store.history.read_index(round_number)
+        commit, byte_count = index.commit, store.backups.estimate_bytes(index.commit)
+        if await store.backups.find_sum(commit):
+            return
+        # The rounds that were requested before this one may have taken the space.
+        if not (await store.backups.has_backup(commit) or await _may_restore(store, commit)):
+            return
+        is_copied = False
         with suppress(UnavailableError):
-            if await _copy_from_group(store, peers, commit):
-                return byte_count
-        if index == await store.history.read_index(round_number):
+            is_copied = await _copy_from_group(store, peers, commit)
+        if not is_copied:
             _allocate_backup(store, commit)
             await store.backups.write_backup(commit, await open_backup_content(store, index))
-    return index.count_content_bytes(store.stripe.payload_bytes)
+            byte_count = index.count_content_bytes(store.stripe.payload_bytes)
+    await wait_for_rate_limit(store.stripe, byte_count)
 
 
 def _allocate_backup(store: StripeStore, commit: StripeCommit) -> None:

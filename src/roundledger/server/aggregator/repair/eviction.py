@@ -11,11 +11,11 @@ from typing import NamedTuple, NoReturn
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.repair.backups import (
-    EVICTION_MARGIN_ROUNDS,
     has_intact_blocks,
     has_second_copy,
     may_evict_backups,
 )
+from roundledger.server.aggregator.store.space import EVICTION_MARGIN_ROUNDS
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError, RetrySchedule
 from roundledger.server.problems import ProblemRegistry

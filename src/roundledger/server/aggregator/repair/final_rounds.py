@@ -9,14 +9,14 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from heapq import nsmallest
 
-from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
@@ -29,6 +29,7 @@ from roundledger.server.aggregator.repair.compaction import (
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.results import collect_result
 from roundledger.server.aggregator.store.catalog import (
     INCOMPLETE_STATES,
@@ -53,7 +54,7 @@ from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError, RetrySchedule
 from roundledger.storage.disk import DamagedRecordError, MissingFileError
 
 # A round's segment is rewritten when it exceeds its accepted payloads by more than this.
@@ -64,7 +65,7 @@ MAX_CONCURRENT_ROUNDS = 8
 MIN_ATTEMPT_COUNT = 3
 
 
-class HistoryKeeper:
+class FinalRoundRepairer:
     def __init__(
         self,
         store: StripeStore,
@@ -78,14 +79,16 @@ class HistoryKeeper:
         self._pacer = pacer
         self._guard = guard
         self._get_derived_round = get_derived_round
+        # Those that no worker is using.
         self._temporary_names = [
             f"{store.stripe.directory}/compaction-{index}.tmp"
             for index in range(MAX_CONCURRENT_ROUNDS)
         ]
-        self._batch_size = 1
         self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         # By round number.
         self.failures = self._retries.failures
+        # The rounds that had an upload segment at the latest listing.
+        self._local_rounds: set[int] = set()
         # Rounds that last failed before this member had derived them.
         self._underived_rounds: set[int] = set()
         # By failed round: the objects in its upload segment when its latest attempt began.
@@ -94,6 +97,18 @@ class HistoryKeeper:
         self.requested_rounds: set[int] = set()
         # When a failed round was last completed, or came closer to its re-execution.
         self.progress_ms = -math.inf
+        self.repair = Repair(
+            RepairPriority.URGENT,
+            self._list_rounds,
+            self._try_round,
+            self._retries,
+            self._rank_round,
+            # A nearly full disk may have space for only one temporary file.
+            max_worker_count=MAX_CONCURRENT_ROUNDS,
+            max_batch_count=MAX_CONCURRENT_ROUNDS,
+            failure_pause_ms=store.stripe.settings.retry_interval_ms,
+            get_min_retry_ms=self._get_min_retry_ms,
+        )
 
     async def recover(self) -> None:
         store, history = self._store, self._store.history
@@ -126,48 +141,33 @@ class HistoryKeeper:
             return False
         return bool(store.archive) or (has_retention and index.location is Location.PRUNED)
 
-    async def reconcile(self) -> None:
-        while batch := self._select_batch():
-            await self._pacer.wait_for_state_transfers()
-            await run_concurrently(map(self._try_round, batch, self._temporary_names))
-            if self.failures.keys().isdisjoint(batch):
-                self._batch_size = min(2 * len(batch), MAX_CONCURRENT_ROUNDS)
-            else:
-                # A nearly full disk may have space for only one temporary file.
-                self._batch_size = 1
-                await asyncio.sleep(self._store.stripe.settings.retry_interval_ms / 1000)
-        if failures := self.failures:
-            raise UnavailableError(
-                f"{len(failures)} final rounds of stripe {self._store.stripe.index} are "
-                f"incomplete, such as round {min(failures)}: {failures[min(failures)].error}"
-            )
-
-    def _select_batch(self) -> list[int]:
-        """Prefer the rounds that a replay needs, then re-executed, read, new and failed ones."""
+    def _list_rounds(self) -> list[int]:
         store, final_round = self._store, self._store.ledger.require_final_round()
         store.catalog.add_final_rounds(final_round)
-        for number in store.rounds.list_rounds():
+        self._local_rounds = set(store.rounds.list_rounds())
+        for number in self._local_rounds:
             if number <= final_round:
                 store.catalog.apply_event(number, RoundEvent.FILES_MISSING)
+        return store.catalog.list_rounds(*INCOMPLETE_STATES)
+
+    def _rank_round(self, number: int) -> tuple[int, ...]:
+        """Prefer the rounds that a replay needs, then re-executed, read, new and failed ones."""
         derived_round = self._get_derived_round()
-        local_rounds = set(store.rounds.list_rounds())
+        is_derived = number <= derived_round
+        is_urgent = number == derived_round + 1 or (is_derived and number in self._underived_rounds)
+        attempt_ms = 0 if is_urgent else self._retries.get_attempt_ms(number)
+        if not is_urgent and self._has_new_objects(number):
+            attempt_ms = -2  # Ahead of the rounds without an attempt.
+        is_requested = number in self.requested_rounds and is_derived and not is_urgent
+        if is_requested and self._lacks_attempts(number):
+            attempt_ms = min(attempt_ms, -1)
+        is_deferred = is_derived and not (is_urgent or is_requested or number in self._local_rounds)
+        return not is_urgent, attempt_ms, is_derived, is_deferred, abs(number - derived_round)
 
-        def rank_round(number: int) -> tuple[int, int, bool, bool, int]:
-            is_derived = number <= derived_round
-            is_urgent = number == derived_round + 1 or (
-                is_derived and number in self._underived_rounds
-            )
-            attempt_ms = 0 if is_urgent else self._retries.get_attempt_ms(number)
-            if not is_urgent and self._has_new_objects(number):
-                attempt_ms = -2  # Ahead of the rounds without an attempt.
-            is_requested = number in self.requested_rounds and is_derived and not is_urgent
-            if is_requested and self._lacks_attempts(number):
-                attempt_ms = min(attempt_ms, -1)
-            is_deferred = is_derived and not (is_urgent or is_requested or number in local_rounds)
-            return not is_urgent, attempt_ms, is_derived, is_deferred, abs(number - derived_round)
-
-        due_rounds = filter(self._retries.is_due, store.catalog.list_rounds(*INCOMPLETE_STATES))
-        return nsmallest(self._batch_size, due_rounds, key=rank_round)
+    def _get_min_retry_ms(self, round_number: int) -> int:
+        """An irreparable round only awaits the return of an old disk."""
+        is_irreparable = self._store.catalog.is_irreparable(round_number)
+        return self._store.stripe.settings.scrub_interval_ms if is_irreparable else 0
 
     def _lacks_attempts(self, round_number: int) -> bool:
         failure = self.failures.get(round_number)
@@ -177,10 +177,13 @@ class HistoryKeeper:
         count = self._object_counts.get(round_number)
         return count is not None and len(self._store.rounds.list_digests(round_number)) > count
 
-    async def _try_round(self, round_number: int, temporary_name: str) -> None:
+    async def _try_round(self, round_number: int) -> None:
+        await self._pacer.wait_for_state_transfers()
         store, is_derived = self._store, round_number <= self._get_derived_round()
+        call_priority.set(Priority.BULK if is_derived else Priority.ROUND)
         self._underived_rounds.discard(round_number)
         self._object_counts[round_number] = len(store.rounds.list_digests(round_number))
+        temporary_name = self._temporary_names.pop()
         try:
             async with store.history.lock_round(round_number):
                 index = await self._complete_round(round_number, temporary_name)
@@ -190,20 +193,20 @@ class HistoryKeeper:
                 store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
             elif self._lacks_attempts(round_number):
                 self.progress_ms = get_monotonic_ms()
-            # Such a round only awaits the return of an old disk.
-            is_irreparable = store.catalog.is_irreparable(round_number)
-            min_delay_ms = store.stripe.settings.scrub_interval_ms if is_irreparable else 0
-            self._retries.record_failure(round_number, error, min_delay_ms)
             if not is_derived:
                 self._underived_rounds.add(round_number)
-        else:
-            failure = self.failures.pop(round_number, None)
-            if failure and isinstance(failure.error, LostUpdatesError):
-                self.progress_ms = get_monotonic_ms()
-            self.requested_rounds.discard(round_number)
-            del self._object_counts[round_number]
-            self._record_completion(round_number, index)
-        store.changes.notify()
+            if isinstance(error, BackoffError):  # Other rounds may need no archive.
+                raise UnavailableError(str(error)) from error
+            raise
+        finally:
+            self._temporary_names.append(temporary_name)
+            store.changes.notify()
+        failure = self.failures.get(round_number)
+        if failure and isinstance(failure.error, LostUpdatesError):
+            self.progress_ms = get_monotonic_ms()
+        self.requested_rounds.discard(round_number)
+        del self._object_counts[round_number]
+        self._record_completion(round_number, index)
 
     def _record_completion(self, round_number: int, index: FinalIndex) -> None:
         store, retention_rounds = self._store, self._store.stripe.settings.retention_rounds

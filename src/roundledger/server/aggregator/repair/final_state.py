@@ -79,7 +79,7 @@ class FinalStateRepairer:
         """Return the last round that a replay could not read from this disk, or 0."""
         store, numbers = self._store, self._list_unchecked_rounds()
         first_round, damage_count = self._states.get_final_snapshot_round() + 1, store.damage_count
-        # Only the keeper can tell where the content of an incomplete round is.
+        # Only its repair can tell where the content of an incomplete round is.
         if any(number in numbers for number in store.catalog.list_rounds(RoundState.INCOMPLETE)):
             return 0
         for number in filter(self._states.needs_updates, reversed(numbers)):

@@ -7,6 +7,7 @@ from typing import NoReturn
 
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.scrubber import wait_for_rate_limit
 from roundledger.server.aggregator.store.initial_state import InitialFile, InitialStateFiles
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.problems import ProblemRegistry
@@ -31,15 +32,12 @@ class InitialStateRepairer:
         self._files = files
         self._problems = problems
 
-    async def scrub_files(self) -> NoReturn:
+    async def check_files(self) -> None:
         stripe = self._store.stripe
-        rate = stripe.settings.scrub_bytes_per_second / stripe.held_stripe_count
-        while True:
-            await asyncio.sleep(stripe.settings.scrub_interval_ms / 1000)
-            for file in self._files.list_files(stripe.index):
-                with suppress(DamagedRecordError):
-                    await asyncio.to_thread(self._files.read_verified, file)
-                await asyncio.sleep(file.byte_count / rate)
+        for file in self._files.list_files(stripe.index):
+            with suppress(DamagedRecordError):
+                await asyncio.to_thread(self._files.read_verified, file)
+            await wait_for_rate_limit(stripe, file.byte_count)
 
     async def repair_files(self) -> NoReturn:
         files = self._files.list_files(self._store.stripe.index)

@@ -3,17 +3,15 @@
 They take only spare space, and a short disk evicts them before any backup.
 """
 
-import asyncio
 from collections import defaultdict
 
 from roundledger.protocol.takedowns import RoundReaders
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.backups import count_spare_bytes, has_intact_blocks
-from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.backups import has_intact_blocks
 from roundledger.server.aggregator.repair.parities import fetch_copy
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.scrubber import wait_for_rate_limit
 from roundledger.server.aggregator.store.catalog import (
-    INCOMPLETE_STATES,
     RoundState,
 )
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
@@ -28,19 +26,27 @@ POLL_INTERVAL_MS = 1_000
 class RemovedDataKeeper:
     """Only a member with an archive needs it. Each process checks each copy once."""
 
-    def __init__(self, store: StripeStore, peers: PeerGroup, keeper: HistoryKeeper) -> None:
+    def __init__(self, store: StripeStore, peers: PeerGroup) -> None:
         self._store = store
         self._peers = peers
-        self._keeper = keeper
         self._kept: set[RoundReaders] = set()
         # Readers that were not all copied: for lack of space, or because only their sum was left.
         self._omitted: set[RoundReaders] = set()
         self._lost: set[RoundReaders] = set()
         # By round number: the update indexes of its copies.
         self._kept_indexes: defaultdict[int, set[int]] = defaultdict(set)
-        self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
         self._eviction_count = 0
+        # By round number, as of the latest listing.
+        self._unkept: dict[int, RoundReaders] = {}
+        self.repair = Repair(
+            RepairPriority.OPTIONAL,
+            self._list_rounds,
+            self._keep_updates,
+            RetrySchedule(store.stripe.settings),
+            # Free space can appear without any change of the store.
+            poll_interval_ms=POLL_INTERVAL_MS,
+        )
 
     def list_unkept_readers(self) -> list[RoundReaders]:
         """Return the readers that have yet to be copied, or checked before their omission."""
@@ -56,21 +62,16 @@ class RemovedDataKeeper:
             if not (item in self._lost and item.round_number in sum_only_rounds)
         ]
 
-    async def reconcile(self) -> None:
-        store = self._store
-        while (removal := store.ledger.state.removal) and removal is not self._completed_removal:
-            # A new member needs its space for the backups first.
-            if all(
-                map(
-                    self._keeper.failures.__contains__,
-                    store.catalog.list_rounds(*INCOMPLETE_STATES),
-                )
-            ):
-                await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
-            if self._kept.issuperset(removal.readers):
-                self._completed_removal = removal
-            else:  # Free space can appear without any change of the store.
-                await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+    def _list_rounds(self) -> list[int]:
+        removal = self._store.ledger.state.removal
+        self._unkept = {item.round_number: item for item in self.list_unkept_readers()}
+        if (
+            removal
+            and removal is not self._completed_removal
+            and self._kept.issuperset(removal.readers)
+        ):
+            self._completed_removal = removal
+        return list(self._unkept)
 
     async def scrub_round(self, round_number: int) -> None:
         store = self._store
@@ -92,12 +93,12 @@ class RemovedDataKeeper:
         self._store.changes.notify()
 
     def _has_room(self) -> bool:
-        return count_spare_bytes(self._store) >= self._store.stripe.payload_bytes
+        return self._store.space.count_spare_bytes() >= self._store.stripe.payload_bytes
 
-    async def _keep_updates(self, readers: RoundReaders) -> None:
-        eviction_count = self._eviction_count
+    async def _keep_updates(self, number: int) -> None:
+        readers, eviction_count = self._unkept[number], self._eviction_count
         is_damaged = is_archived = is_omitted = is_lost = False
-        store, history, number = self._store, self._store.history, readers.round_number
+        store, history = self._store, self._store.history
         content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
         commit = store.stripe.extract_commit(content.commit)
         for update_index, header in enumerate(content.headers):

@@ -8,12 +8,14 @@ from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.backups import ensure_backup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, collect_sum
-from roundledger.server.aggregator.repair.final_rounds import MIN_ATTEMPT_COUNT, HistoryKeeper
+from roundledger.server.aggregator.repair.final_rounds import MIN_ATTEMPT_COUNT, FinalRoundRepairer
 from roundledger.server.aggregator.repair.pruned_sums import find_sum
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
@@ -21,7 +23,7 @@ from roundledger.server.aggregator.store.catalog import (
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure, RetrySchedule
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
 
@@ -30,30 +32,38 @@ PROGRESS_TIMEOUT_MS = 10_000
 
 
 class LostRoundRepairer:
-    """It stores what it recomputes in the round's upload segment, where the keeper finds it."""
+    """It stores what it recomputes in the round's upload segment, which completes it."""
 
     def __init__(
         self,
         store: StripeStore,
         peers: PeerGroup,
-        keeper: HistoryKeeper,
+        final_rounds: FinalRoundRepairer,
         deriver: Deriver,
         restorer: UpdateRestorer,
         problems: ProblemRegistry,
     ) -> None:
         self._store = store
         self._peers = peers
-        self._keeper = keeper
+        self._final_rounds = final_rounds
         self._deriver = deriver
         self._restorer = restorer
         self._problems = problems
-        # By round number: the keeper's failure at which only fakes were missing, and the message.
+        # By round number: the failure at which only fakes were missing, and the message.
         self._lost_fakes: dict[int, tuple[ItemFailure, str]] = {}
         # The round that a referee is re-executing, and those whose latest recomputation has failed.
         self._active_round: int | None = None
         self._failed_rounds: set[int] = set()
         # When a recomputation last stored an object or identified a fake.
         self._progress_ms = -math.inf
+        self.repair = Repair(
+            RepairPriority.NORMAL,
+            self._list_rounds,
+            self._try_round,
+            # A lost group commits nothing until this succeeds.
+            RetrySchedule(store.stripe.settings, max_intervals=1),
+            rank_round=lambda number: (number,),
+        )
 
     def is_advancing(self, number: int) -> bool:
         """Other rounds' steps count, because this one awaits its turn. Repeated failures do not."""
@@ -61,50 +71,61 @@ class LostRoundRepairer:
         if number not in self._failed_rounds:
             if self._active_round and self._active_round not in self._failed_rounds:
                 return True  # One re-execution can take minutes.
-            progress_ms = max(progress_ms, self._keeper.progress_ms)
+            progress_ms = max(progress_ms, self._final_rounds.progress_ms)
         return get_monotonic_ms() - progress_ms < PROGRESS_TIMEOUT_MS
 
-    async def reconcile(self) -> None:
-        next_round, errors = self._deriver.get_derived_round() + 1, {}
-        failures = sorted(self._keeper.failures.items())
-        for number in self._lost_fakes.keys() - self._keeper.failures.keys():
+    def _list_rounds(self) -> list[int]:
+        failures = self._final_rounds.failures
+        for number in self._lost_fakes.keys() - failures.keys():
             del self._lost_fakes[number]
-        self._failed_rounds.intersection_update(self._keeper.failures)
-        for number, failure in failures:
-            if number in self._lost_fakes and self._lost_fakes[number][0] is failure:
-                continue
-            # A re-execution needs the weights of the round before.
-            is_due = failure.attempt_count >= MIN_ATTEMPT_COUNT and number < next_round
-            if not ((is_due and self._may_start(number)) or number == next_round):
-                continue
-            result_count = self._count_results(number)
-            try:
-                await self._recompute_round(number, failure)
-                self._failed_rounds.discard(number)
-            except RECOVERABLE_ERRORS as error:
-                errors[number] = str(error)
-                self._failed_rounds.add(number)
+        self._failed_rounds.intersection_update(failures)
+        self._report_problem()
+        return list(filter(self._is_due, failures))
+
+    def _is_due(self, number: int) -> bool:
+        failure = self._final_rounds.failures.get(number)
+        if failure is None or self._lost_fakes.get(number, (None,))[0] is failure:
+            return False
+        # A re-execution needs the weights of the round before.
+        next_round = self._deriver.get_derived_round() + 1
+        has_attempts = failure.attempt_count >= MIN_ATTEMPT_COUNT
+        return number == next_round or (has_attempts and number < next_round)
+
+    async def _try_round(self, number: int) -> None:
+        is_next = number == self._deriver.get_derived_round() + 1
+        if not (self._is_due(number) and (is_next or self._may_start(number))):
+            return
+        call_priority.set(Priority.ROUND if is_next else Priority.BULK)
+        result_count = self._count_results(number)
+        try:
+            await self._recompute_round(number, self._final_rounds.failures[number])
+            self._failed_rounds.discard(number)
+        except RECOVERABLE_ERRORS:
+            self._failed_rounds.add(number)
+            raise
+        finally:
             self._active_round = None
             if self._count_results(number) > result_count:
                 self._progress_ms = get_monotonic_ms()
                 self._failed_rounds.discard(number)
-        subject = self._store.stripe.directory
-        messages = errors | {number: item[1] for number, item in self._lost_fakes.items()}
-        if lasting := [
-            (number, failure)
-            for number, failure in failures
+
+    def _report_problem(self) -> None:
+        failures, subject = self._final_rounds.failures, self._store.stripe.directory
+        lasting_rounds = [
+            number
+            for number, failure in failures.items()
             if failure.attempt_count >= MIN_ATTEMPT_COUNT or number in self._lost_fakes
-        ]:
-            number, failure = lasting[0]
-            message = (
-                f"{len(lasting)} final rounds of {subject} await repair, such as round {number}: "
-                f"{messages.get(number, failure.error)}"
-            )
-            self._problems.report_problem("final_round_incomplete", message, subject=subject)
-        else:
+        ]
+        if not lasting_rounds:
             self._problems.clear_problem("final_round_incomplete", subject=subject)
-        if errors:
-            raise UnavailableError(f"round {min(errors)}: {errors[min(errors)]}")
+            return
+        number = min(lasting_rounds)
+        cause = str(self.repair.retries.failures.get(number, failures[number]).error)
+        message = (
+            f"{len(lasting_rounds)} final rounds of {subject} await repair, such as round "
+            f"{number}: {self._lost_fakes.get(number, (None, cause))[1]}"
+        )
+        self._problems.report_problem("final_round_incomplete", message, subject=subject)
 
     def _count_results(self, number: int) -> int:
         return len(self._store.rounds.list_digests(number)) + len(self._restorer.final_fakes)
@@ -112,7 +133,7 @@ class LostRoundRepairer:
     def _may_start(self, number: int) -> bool:
         """A repair stores its round twice, so too many at once would leave no space to end one."""
         store = self._store
-        started = self._keeper.failures.keys() & store.rounds.list_rounds()
+        started = self._final_rounds.failures.keys() & store.rounds.list_rounds()
         if number in started or not started:
             return True
         return store.space.free_bytes >= store.space.count_required_bytes(2 * (len(started) + 1))
@@ -125,15 +146,13 @@ class LostRoundRepairer:
             if is_archived := index is not None and index.location in ARCHIVED_LOCATIONS:
                 await store.rounds.retire(number)
             if store.archive:
-                with suppress(*RECOVERABLE_ERRORS):  # The keeper's next failure repeats this.
+                with suppress(*RECOVERABLE_ERRORS):  # The round's next failure repeats this.
                     has_backup = await ensure_backup(store, self._peers, commit)
                     if has_backup and is_archived and store.backups.uses_sum(commit):
                         store.catalog.apply_event(number, RoundEvent.SUM_VERIFIED)
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:
         store, error = self._store, failure.error
-        if number not in self._keeper.failures:
-            return
         content = await store.ledger.fetch_round(number)
         headers = content.headers
         commit = store.stripe.extract_commit(content.commit)
@@ -162,7 +181,7 @@ class LostRoundRepairer:
             )
         ]
         missing = await self._restorer.copy_batch(number, reproducible or lacking)
-        if not (missing and number in self._keeper.failures):
+        if not (missing and number in self._final_rounds.failures):
             return
         if reproducible:
             stripe_weights = await store.ledger.fetch_base_weights(content)
@@ -170,8 +189,8 @@ class LostRoundRepairer:
             await self._restorer.reexecute_share(missing, stripe_weights)
             return
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
-            return  # With the restored updates, the keeper may derive the fake from the parity.
-        if store.catalog.is_irreparable(number):  # The keeper has tried the backup too.
+            return  # With the restored updates, the parity may give the fake.
+        if store.catalog.is_irreparable(number):  # The backup has been tried too.
             await self._settle_irreparable_round(commit)
         store.catalog.apply_event(number, RoundEvent.UPDATES_LOST)
         slot = missing[0].body.slot
@@ -181,13 +200,14 @@ class LostRoundRepairer:
             "re-execution reproduces it; restore a copy of a member's disk"
         )
         self._lost_fakes[number] = failure, message
+        self._report_problem()
 
     async def _restore_from_archive(
         self, commit: StripeCommit, headers: tuple[SignedHeader, ...]
     ) -> tuple[SignedHeader, ...]:
         """Return the `headers` that the archive does not supply. Derive the delta if it is lost.
 
-        The keeper stores no index without the delta, and a replay reads no block without an index.
+        No index is stored without the delta, and a replay reads no block without an index.
         """
         store, archive, number = self._store, self._store.archive, commit.round_number
         if archive is None:

@@ -16,7 +16,7 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.results import fetch_delta, fetch_struck
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
 
 # An update is accepted once a majority has it, so its relay to this member may still be in flight.
 # Repair therefore waits until a round has received nothing for this long.
@@ -59,6 +59,7 @@ class OpenRoundRepairer:
         # The objects of later entries may still arrive without repair.
         self._awaited_log_index = 0
         self._fetch_delta = partial(fetch_delta, store, peers)
+        self._segment_retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
 
     def holds_round(self, round_: Round) -> bool:
         """Return whether this disk has everything that a committed round needs to become final."""
@@ -122,6 +123,12 @@ class OpenRoundRepairer:
         for round_ in reversed(rounds):
             failures += await _attempt_repairs(repairs, round_, self._awaited_log_index)
         self._raise_first_failure(failures)
+
+    async def repair_segments(self) -> None:
+        rounds = self._store.rounds
+        await self._segment_retries.attempt_all(
+            sorted(rounds.suspect_rounds), rounds.repair_segment
+        )
 
     def _raise_first_failure(self, failures: list[str]) -> None:
         if failures:

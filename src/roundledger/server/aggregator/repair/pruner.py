@@ -13,6 +13,7 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
     RoundTask,
@@ -29,18 +30,18 @@ class Pruner:
         self._peers = peers
         self._retention_rounds = retention_rounds
         self._listed_round = 0
-        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        self.repair = Repair(RepairPriority.NORMAL, self._list_rounds, self._examine_round, retries)
 
-    async def reconcile(self) -> None:
+    def _list_rounds(self) -> list[int]:
         """Examine each round once per process and repair, when it is complete and old enough."""
         store = self._store
         last_round = store.ledger.require_final_round() - self._retention_rounds
         for number in range(self._listed_round + 1, last_round + 1):
             store.catalog.request_task(number, RoundTask.PRUNE)
         self._listed_round = max(self._listed_round, last_round)
-        numbers = sorted(store.catalog.get_task_rounds(RoundTask.PRUNE))
-        complete_rounds = [item for item in numbers if not store.catalog.is_incomplete(item)]
-        await self._retries.attempt_all(complete_rounds, self._examine_round)
+        numbers = store.catalog.get_task_rounds(RoundTask.PRUNE)
+        return [number for number in numbers if not store.catalog.is_incomplete(number)]
 
     async def _examine_round(self, number: int) -> None:
         store, history = self._store, self._store.history

@@ -23,8 +23,8 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.archive_scrubber import MEAN_DOWNLOAD_BYTES
 from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
+from roundledger.server.aggregator.repair.scrubber import MEAN_DOWNLOAD_BYTES
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import encode_checked
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
@@ -111,7 +111,6 @@ class LedgerCopier:
             [
                 self._follow_ledger(self._delay_ms, is_confirming=False),
                 self._follow_ledger(self._delay_ms + age_ms + POLL_INTERVAL_MS, is_confirming=True),
-                self._scrub_spans(),
             ]
         )
 
@@ -130,19 +129,16 @@ class LedgerCopier:
                 if is_confirming:
                     self._confirmed_index, self._confirmed = cursor.next_index, milestone
 
-    async def _scrub_spans(self) -> NoReturn:
+    async def check_objects(self) -> None:
         """This also copies the entries that precede the archive, the latest first."""
         await asyncio.sleep(self._delay_ms / 1000)
-        while True:
-            last_index = min(self._confirmed_index - 1, self._ledger.state.log_index)
-            for start in reversed(range(1, last_index + 1, SPAN_ENTRY_COUNT)):
-                stop = min(last_index, start + SPAN_ENTRY_COUNT - 1)
-                with suppress(*RECOVERABLE_ERRORS):
-                    await self._copy_entries(_Cursor(start), stop, is_paced=True)
-            if (confirmed := self._confirmed).final_round:
-                with suppress(*RECOVERABLE_ERRORS):
-                    await self._copy_certificate(confirmed.final_round, confirmed.link_index)
-            await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
+        last_index = min(self._confirmed_index - 1, self._ledger.state.log_index)
+        for start in reversed(range(1, last_index + 1, SPAN_ENTRY_COUNT)):
+            stop = min(last_index, start + SPAN_ENTRY_COUNT - 1)
+            with suppress(*RECOVERABLE_ERRORS):
+                await self._copy_entries(_Cursor(start), stop, is_paced=True)
+        if (confirmed := self._confirmed).final_round:
+            await self._copy_certificate(confirmed.final_round, confirmed.link_index)
 
     async def _copy_milestone(self, cursor: _Cursor, milestone: _Milestone, log_index: int) -> None:
         await self._copy_entries(cursor, log_index)

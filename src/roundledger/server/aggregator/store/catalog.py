@@ -61,6 +61,9 @@ class RoundTask(Enum):
     PRUNE = auto()
     # The second bucket may lack its backup.
     UPLOAD_BACKUP = auto()
+    # The scrubber has found that file missing or damaged.
+    RESTORE_BACKUP = auto()
+    RESTORE_PARITY = auto()
 
 
 class RoundCatalog:

@@ -14,6 +14,9 @@ from roundledger.server.aggregator.sizes import StripeSizes
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
 
+# Eviction starts this many rounds before the disk would delay a new one.
+EVICTION_MARGIN_ROUNDS = 1
+
 
 class SpaceUse(IntEnum):
     """The number of whole rounds that must still fit after a write."""
@@ -75,6 +78,13 @@ class DiskSpace:
     def count_required_bytes(self, margin_rounds: int = 0) -> int:
         """Return the free space that a new round needs, plus the size of `margin_rounds`."""
         return self._min_free_bytes + self._count_reserved_bytes(SpaceUse.OPTIONAL + margin_rounds)
+
+    def count_spare_bytes(self) -> int:
+        """Leave space for the history bound, or each backlog would evict what was just restored."""
+        state = self._ledger.state
+        unopened_count = state.policy.history_bound - len(state.rounds)
+        margin_rounds = max(EVICTION_MARGIN_ROUNDS + 1, unopened_count)
+        return self.free_bytes - self.count_required_bytes(margin_rounds)
 
     def can_open_round(self) -> bool:
         return self.free_bytes > self.count_required_bytes()
