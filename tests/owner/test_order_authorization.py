@@ -87,3 +87,15 @@ def test_a_clock_beyond_the_range_of_order_numbers_leaves_the_counters_usable(pa
         patches.setattr(time, "time_ns", lambda: 2**63 - 1)
         owner.sign_order(Pause())
     owner.sign_order(Pause())
+
+
+def test_submit_presents_the_credential_of_the_owner(tmp_path, monkeypatch):
+    owner, credentials = create_small_run(tmp_path / "run", replica_count=1), []
+    run_json("pause", tmp_path / "run", "--output", tmp_path / "order")
+
+    async def record_credential(session, orders):
+        credentials.append(session.transport.credential)
+
+    monkeypatch.setattr("roundledger.owner.orders.submit_signed_orders", record_credential)
+    run_json("submit", tmp_path / "run", tmp_path / "order")
+    assert credentials == [owner.format_credential()]

@@ -199,10 +199,11 @@ def submit_order_file(
     from roundledger.client.state_directory import read_record_kind
     from roundledger.owner.amendments import check_remaining_rate
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.orders import submit_signed_orders
+    from roundledger.owner.orders import present_credential, submit_signed_orders
     from roundledger.owner.renumbering import sign_orders_again
     from roundledger.owner.signing import (
         Owner,
+        read_order_credential,
         read_order_file,
         read_order_fingerprints,
         read_order_revocations,
@@ -217,6 +218,7 @@ def submit_order_file(
     owner = Owner(directory) if sign_again else None
 
     async def submit_file(session: Session) -> Sequence[Signed[Order]]:
+        present_credential(session, read_order_credential(order_file))
         await _check_removals(run_directory, session, orders)
         for order in orders:
             await _check_recommended_round(session, order.body.action)
@@ -338,7 +340,9 @@ def save_orders(
 
     orders = [owner.sign_order(action) for action in actions]
     owner.save_number("order-number", orders[-1].body.sequence_number)
-    write_order_file(output, orders, owner.directory.read_revocations(), fingerprints)
+    write_order_file(
+        output, orders, owner.directory.read_revocations(), fingerprints, owner.format_credential()
+    )
     report = {"orders": [order.body for order in orders], "output": str(output)}
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
 

@@ -1,8 +1,20 @@
-"""Submits orders, so that a refusal is final and a repeated command applies its order once."""
+"""Submits orders, so that a refusal is final and a repeated command applies its order once.
+
+A request without a reply can arrive after the cause of a refusal has passed. Only an applied order
+with a higher number makes it harmless, and only the owner's key can sign one.
+
+| Replies to one order | With the owner's key | With only the order's file |
+|---|---|---|
+| One is applied | Applied | Applied |
+| All are refused | Refused | Refused |
+| One is refused, and one has none | Log `EMPTY_ACTION`, then ask again | Unknown until superseded |
+| None | Unknown, and kept in `owner/` for a repetition | Unknown |
+"""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
@@ -16,15 +28,16 @@ from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate,
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import Signed, verify_signature
-from roundledger.protocol.upload_credentials import OWNER_INDEX, format_credential
 from roundledger.server.config import NodeDirectory
 
 # It has no effect but that of every order: none with a lower number applies afterwards.
 EMPTY_ACTION = Reinstate(())
 
 
-class _PartialRefusalError(InvalidRequestError):
-    """One attempt was refused. Another got no reply, and can arrive after the cause has passed."""
+class _Refusal(NamedTuple):
+    error: InvalidRequestError
+    # Whether every request got a reply.
+    is_final: bool
 
 
 @dataclass
@@ -46,6 +59,11 @@ class _CountingTransport:
 
 def describe_order(order: Signed[Order]) -> str:
     return f"{order.body.sequence_number} ({order.body.action.__struct_config__.tag})"
+
+
+def present_credential(session: Session, credential: str) -> None:
+    if credential and isinstance(session.transport, HttpTransport):
+        session.transport.credential = credential
 
 
 async def fetch_last_number(session: Session) -> int:
@@ -74,24 +92,21 @@ async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
     return orders
 
 
-async def _send_order(session: Session, order: Signed[Order]) -> None:
+async def _send_order(session: Session, order: Signed[Order]) -> _Refusal | None:
+    """Return None if the order is applied, and raise if its outcome is unknown."""
     transport = _CountingTransport(session.transport)
     order, authorization = split_authorization(order)
     request = OrderRequest(AuthorizedOrder(order.body, order.signature), authorization)
     try:
         await session.call(session.replica_names, SUBMIT_ORDER, request, transport=transport)
     except InvalidRequestError as error:
-        if transport.call_count > 1:
-            raise _PartialRefusalError(str(error)) from error
-        raise
+        return _Refusal(error, is_final=transport.call_count == 1)
+    return None
 
 
 async def confirm_order(session: Session, order: Signed[Order]) -> bool:
     """Submit `order`, and return whether its effect holds. An applied order is not logged again."""
-    with suppress(InvalidRequestError):
-        await _send_order(session, order)
-        return True
-    return False
+    return await _send_order(session, order) is None
 
 
 @contextmanager
@@ -119,13 +134,14 @@ def _report_applied_orders(orders: list[Signed[Order]]) -> Iterator[None]:
 
 
 async def _submit_signed_order(session: Session, order: Signed[Order]) -> None:
-    try:
-        await _send_order(session, order)
-    except _PartialRefusalError as error:
-        if await fetch_last_number(session) < order.body.sequence_number:
-            raise UnavailableError(f"one attempt got no reply, and another: {error}") from error
-        if not await confirm_order(session, order):
-            raise
+    if (refusal := await _send_order(session, order)) is None:
+        return
+    if refusal.is_final:
+        raise refusal.error
+    if await fetch_last_number(session) < order.body.sequence_number:
+        raise UnavailableError(f"one attempt got no reply, and another: {refusal.error}")
+    if not await confirm_order(session, order):
+        raise refusal.error
 
 
 async def submit_signed_orders(session: Session, orders: Sequence[Signed[Order]]) -> None:
@@ -140,17 +156,15 @@ async def _settle_order(
     session: Session, owner: Owner, order: Signed[Order], earlier: Signed[Order] | None
 ) -> Signed[Order]:
     """Return the order that took effect, or raise a refusal that no late request can overturn."""
-    try:
-        await _send_order(session, order)
-    except InvalidRequestError as error:
-        if earlier or isinstance(error, _PartialRefusalError):
-            await confirm_order(session, owner.sign_order(EMPTY_ACTION))
-            for candidate in filter(None, (order, earlier)):
-                if await confirm_order(session, candidate):
-                    return candidate
-        owner.delete_unconfirmed_order(order.body.action)
-        raise
-    return order
+    if (refusal := await _send_order(session, order)) is None:
+        return order
+    if earlier or not refusal.is_final:
+        await confirm_order(session, owner.sign_order(EMPTY_ACTION))
+        for candidate in filter(None, (order, earlier)):
+            if await confirm_order(session, candidate):
+                return candidate
+    owner.delete_unconfirmed_order(order.body.action)
+    raise refusal.error
 
 
 async def _is_undone_by_run(session: Session, run: Run, order: Order) -> bool:
@@ -193,8 +207,7 @@ async def issue_actions(
     sign_order: Callable[[Action], Signed[Order]] | None = None,
 ) -> list[Signed[Order]]:
     """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
-    if isinstance(session.transport, HttpTransport):
-        session.transport.credential = format_credential(owner.run.run_id, OWNER_INDEX, owner.key)
+    present_credential(session, owner.format_credential())
     last_number = await skip_used_numbers(session, owner)
     # A replica that lacks these would let the next order supersede them.
     holder = NodeDirectory(owner.directory.owner_path)

@@ -6,7 +6,7 @@ import unicodedata
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import fields
@@ -54,6 +54,7 @@ from roundledger.protocol.signatures import (
     SigningKey,
     verify_signature,
 )
+from roundledger.protocol.upload_credentials import OWNER_INDEX, format_credential
 from roundledger.server.config import read_key_file, write_key_file
 from roundledger.storage.disk import FileDisk, lock_directory
 from roundledger.storage.local_files import (
@@ -91,6 +92,8 @@ class _OrderFile(Record, frozen=True):
     # The directory from which the file is submitted may lack these.
     revoked_certificates: tuple[CertificateId, ...] = ()
     fingerprints: tuple[Signed[SealedFingerprints], ...] = ()
+    # The owner's upload credential, without which slow senders can delay a large order.
+    credential: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,400}\Z")] = ""
 
 
 def generate_seed() -> KeySeed:
@@ -213,6 +216,9 @@ class Owner:
         """Raise unless the counters can be read and written."""
         self._advance_counters()
 
+    def format_credential(self) -> str:
+        return format_credential(self.run.run_id, OWNER_INDEX, self.key)
+
     def get_seed(self) -> KeySeed:
         return self._seed
 
@@ -321,18 +327,23 @@ def write_order_file(
     orders: Sequence[Signed[Order]],
     revoked: frozenset[CertificateId] = frozenset(),
     fingerprints: Sequence[Signed[SealedFingerprints]] = (),
+    credential: str = "",
 ) -> None:
     records = tuple(AuthorizedOrder(order.body, order.signature) for order in orders)
-    content = _OrderFile(records, tuple(sorted(revoked)), tuple(fingerprints))
+    content = _OrderFile(records, tuple(sorted(revoked)), tuple(fingerprints), credential)
     if len(encode(content)) > MAX_RECORD_FILE_BYTES - 1024:
         raise ConfigurationError(
             f"{path} would exceed {MAX_RECORD_FILE_BYTES} bytes; name fewer documents per order"
         )
-    write_record_file(path, "orders", content)
+    write_record_file(path, "orders", content, is_secret=True)
 
 
 def read_order_fingerprints(path: Path) -> tuple[Signed[SealedFingerprints], ...]:
     return read_record_file(path, "orders", _OrderFile).fingerprints
+
+
+def read_order_credential(path: Path) -> str:
+    return read_record_file(path, "orders", _OrderFile).credential
 
 
 def read_order_revocations(path: Path) -> frozenset[CertificateId]:
