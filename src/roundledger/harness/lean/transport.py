@@ -1,6 +1,8 @@
 """A minimal HTTP/1.1 client, whose connections all lean participants of a process share."""
 
 import asyncio
+import itertools
+import sys
 from collections import defaultdict
 from collections.abc import Mapping
 from http import HTTPStatus
@@ -18,6 +20,10 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import ErrorReply, UnavailableError, build_error
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Route
+
+# A node gives one address only half of its connections and requests, and a real fleet has many.
+# Linux treats all of 127.0.0.0/8 as local.
+_LOOPBACK_SOURCES = [(f"127.0.1.{number}", 0) for number in range(1, 65)]
 
 
 class _Connection(asyncio.Protocol):
@@ -82,6 +88,7 @@ class ConnectionPool:
             for name, url in self._urls.items()
         }
         self._trust = trust
+        self._loopback_sources = itertools.cycle(_LOOPBACK_SOURCES)
         self._idle_connections: defaultdict[str, list[_Connection]] = defaultdict(list)
 
     def close(self) -> None:
@@ -110,9 +117,14 @@ class ConnectionPool:
     async def _connect(self, node_name: str, timeout_ms: int) -> _Connection:
         url = self._urls[node_name]
         context = get_client_context(self._trust) if url.scheme == "https" else None
+        is_local = sys.platform == "linux" and url.hostname == "127.0.0.1"
         async with asyncio.timeout(timeout_ms / 1000):
             _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, url.hostname or "", url.port or (443 if context else 80), ssl=context
+                _Connection,
+                url.hostname or "",
+                url.port or (443 if context else 80),
+                ssl=context,
+                local_addr=next(self._loopback_sources) if is_local else None,
             )
         return connection
 
