@@ -19,6 +19,7 @@ An invite has 8 random bytes as its id. The ledger gives it the next index at it
 | A mistyped id | Two bytes of checksum over the owner's key | Revoking an unknown id must succeed, because it may be unredeemed. The owner's key, unlike the run id, is the same in a successor |
 | `revoke 7` before anybody has index 7 | The ledger rejects it | An old script would otherwise report success and leave the invite valid. The order states from which index on this holds, so it works offline |
 | Inherited invites | Keep id and index | The owner's list of ids stays valid after the parent's servers are gone |
+| A new prefix for the token | No | The first version used `rl2_`, so that earlier releases name the upgrade. It broke every script that finds invites by the documented `rl1_` |
 | Scripted fleets | Keep invites that name an index | Scenarios address hosts by index before they start |
 
 ## What the change broke

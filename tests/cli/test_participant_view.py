@@ -30,7 +30,7 @@ def test_totals_are_unknown_until_the_run_has_answered():
 def test_successor_starts_without_its_predecessor_s_epoch_and_rounds(capsys):
     view = ParticipantView(participant_index=9)
     for epoch, round_number in [(1, 7), (0, 1)]:
-        view.show_start(Mock(), Path("key"), Mock())
+        view.show_start(Mock(), 9, Path("key"), Mock())
         view.show_event(ProgressChanged(epoch, 1, 0, 0, is_revoked=False, waiting_for=None))
         view.show_event(AuditPassed(Slot(round_number, bytes(32), 0), AuditReason.SAMPLE))
     output = capsys.readouterr().out

@@ -175,7 +175,7 @@ def test_token_is_checked(invitation):
     for text, expected in [
         (format_invitation(forged), "invite signature"),
         (token[:-8], "checksum mismatch"),
-        (token.replace("rl1_", "rl3_"), "format version"),
+        (token.replace("rl1_", "rl2_"), "format version"),
         ("x" * MAX_TOKEN_CHARACTERS, "not an invite"),
         ("x" * (MAX_TOKEN_CHARACTERS + 1), "the limit is"),
     ]:

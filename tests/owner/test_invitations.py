@@ -60,8 +60,8 @@ def test_every_truncation_and_typo_is_reported_without_the_token(invitation):
 
 
 def test_other_version_and_altered_role_are_refused(invitation):
-    with pytest.raises(ConfigurationError, match="format version 3"):
-        parse_invitation(format_invitation(invitation).replace("rl1_", "rl3_"))
+    with pytest.raises(ConfigurationError, match="format version 2"):
+        parse_invitation(format_invitation(invitation).replace("rl1_", "rl2_"))
     invite = replace(invitation.invite, body=replace(invitation.invite.body, is_auditor=True))
     with pytest.raises(ConfigurationError, match="signature is not valid"):
         parse_invitation(format_invitation(replace(invitation, invite=invite)))

@@ -22,8 +22,7 @@ from roundledger.protocol.signatures import (
 )
 from roundledger.protocol.versions import check_format_version
 
-# An invite that names its participant index keeps version 1.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 1
 MAX_TOKEN_CHARACTERS = 16_384
 _CHECKSUM_BYTES = 4
 # What mail and chat programs add: whitespace, invisible line-break hints, quotes and brackets.
@@ -86,7 +85,7 @@ def format_invitation(invitation: Invitation) -> str:
         )
     )
     text = base64.b32encode(payload + _compute_checksum(payload)).decode()
-    return f"rl{FORMAT_VERSION if invite.invite_id else 1}_{text.rstrip('=').lower()}"
+    return f"rl{FORMAT_VERSION}_{text.rstrip('=').lower()}"
 
 
 def parse_invitation(token: str) -> Invitation:
@@ -122,10 +121,9 @@ def _extract_payload(token: str) -> bytes:
         )
     match = _TOKEN.fullmatch(_DECORATION.sub("", token).lower())
     if match is None:
-        raise ConfigurationError("this is not an invite: it must start with rl1_ or rl2_")
+        raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
     version, text = match.groups()
-    if int(version) != 1:
-        check_format_version("the invite", int(version), FORMAT_VERSION)
+    check_format_version("the invite", int(version), FORMAT_VERSION)
     damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
     try:
         data = base64.b32decode(text + "=" * (-len(text) % 8), casefold=True)
