@@ -1,7 +1,7 @@
 """Tasks, timeouts and the clock, for the asyncio code of nodes and clients alike."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from types import TracebackType
 from typing import Any, Self, TypeVar, cast
@@ -96,6 +96,24 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list
     async with TaskScope() as scope:
         tasks = [scope.create_task(coroutine) for coroutine in pending]
         return [await task for task in tasks]
+
+
+async def retry_until_success(
+    attempt: Callable[[], Awaitable[T]],
+    error_types: type[Exception] | tuple[type[Exception], ...],
+    delay_ms: float,
+    on_error: Callable[[Exception, int], None] | None = None,
+) -> T:
+    """Repeat `attempt` after each of `error_types`. `on_error` also gets the failure count."""
+    failure_count = 0
+    while True:
+        try:
+            return await attempt()
+        except error_types as error:
+            failure_count += 1
+            if on_error:
+                on_error(error, failure_count)
+        await asyncio.sleep(delay_ms / 1000)
 
 
 async def compute_by_size(byte_count: int, compute: Callable[[], T]) -> T:

@@ -85,7 +85,9 @@ def test_participant_follows_amended_timing(monkeypatch):
     context = script.parts["Host"].call_args.args[0]
     assert (context.resources.move_timeout_ms, context.downloader.round_ms) == (7, 600_000)
     assert context.session.min_hedge_ms == participant_module.MAX_HEDGE_MS
-    assert context.session.suspicion_ms == participant_module.MIN_SUSPICION_ROUNDS * 600_000
+    assert (
+        context.session.suspects.suspicion_ms == participant_module.MIN_SUSPICION_ROUNDS * 600_000
+    )
 
 
 @pytest.mark.parametrize(("is_new", "is_enrolled"), [(True, False), (True, True), (False, False)])

@@ -9,11 +9,18 @@ import pytest
 from roundledger.client.session import Session
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import GET_STATUS, READ_ENTRIES, EntriesRead
-from roundledger.protocol.api.stripes import GET_DELTA, GET_SUM, GET_UPDATES, ObjectRead
+from roundledger.protocol.api.stripes import (
+    GET_DELTA,
+    GET_SUM,
+    GET_UPDATES,
+    GET_WEIGHTS,
+    ObjectRead,
+)
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
     Position,
+    QueuedError,
     UnavailableError,
 )
 from roundledger.protocol.rpc import progress_listener
@@ -150,7 +157,7 @@ def test_pause_of_the_client_does_not_count_as_latency(loop, transport, session,
 
 def test_slow_client_passes_a_silent_minority_before_its_deadline(loop, transport, session):
     transport.latencies_ms = dict.fromkeys(NAMES, 450)
-    session.record_success("a", GET_STATUS.name, 450)
+    session.record_latency(GET_STATUS.name, 450)
     transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
     deadline_ms = 1000 * loop.time() + 2_500
     loop.run_until_complete(session.call(NAMES, GET_STATUS, Read(), deadline_ms=deadline_ms))
@@ -303,3 +310,20 @@ def test_transfers_that_always_break_end_the_call(loop, transport, session):
     with pytest.raises(UnavailableError, match="closed"):
         read_status(loop, session)
     assert loop.time() < 60
+
+
+def test_queued_download_returns_when_told_and_outlasts_the_retry_timeout(loop, transport, session):
+    session.retry_timeout_ms = 15_000
+    transport.errors = dict.fromkeys(NAMES, QueuedError("full", retry_after_ms=20_000))
+    loop.call_later(70, transport.errors.clear)
+    loop.run_until_complete(session.call(NAMES, GET_WEIGHTS, ObjectRead(0, 1, bytes(32))))
+    assert 3 * len(NAMES) < len(transport.called_names) <= 4 * len(NAMES) + 1
+
+
+@pytest.mark.parametrize(("endpoint", "is_hedged"), [(GET_DELTA, True), (GET_WEIGHTS, False)])
+def test_slow_transfer_is_hedged_only_for_a_round(loop, transport, session, endpoint, is_hedged):
+    session.record_latency(endpoint.name, 100)
+    session.min_hedge_ms = 2_000
+    send_slowly(transport, {"a": iter([10]), "b": iter([1])})
+    loop.run_until_complete(session.call(NAMES, endpoint, ObjectRead(0, 1, bytes(32))))
+    assert (loop.time() < 10) == is_hedged

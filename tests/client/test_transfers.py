@@ -5,6 +5,7 @@ from collections import Counter
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.client import reader as reader_module
 from roundledger.client import weights_files
@@ -14,7 +15,7 @@ from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.harness.behaviors import Equivocate
 from roundledger.ledger.duties import build_assignment
-from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.api.stripes import ByteRange, WholeObjectRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.protocol.replies import EpochSupersededError
@@ -245,3 +246,20 @@ def test_the_first_delta_is_not_hedged_while_the_whole_fleet_fetches_it(scenario
     scenario.cluster.network.observe_call = lambda source, *_: sources.append(source)
     scenario.run(scenario.downloader.fetch_delta(0, 1, digest))
     assert sources.count("client") == 1
+
+
+def test_cache_that_ignores_ranges_is_asked_once_per_worker(scenario):
+    scenario.run(scenario.start_cluster())
+    (digest,) = scenario.wait_for_assignment(2).stripe_weights
+    call_node = scenario.transport.call
+
+    async def ignore_range(node_name, endpoint, request, **options):
+        whole_read = replace(request, offset=0, max_bytes=None)
+        whole = (await call_node(node_name, endpoint, whole_read, **options)).data
+        data = whole[request.offset :][: request.max_bytes]
+        return WholeObjectRange(data, len(whole), whole_data=whole)
+
+    scenario.transport.call = ignore_range
+    download = scenario.downloader.plan_weights(0, 1, digest)
+    assert len(scenario.run(scenario.downloader.complete_download(download))) == WEIGHTS_BYTES
+    assert scenario.transport.call_counts["get_weights"] <= 3

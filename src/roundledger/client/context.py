@@ -8,13 +8,14 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from roundledger.client.call_schedule import MAX_BACKOFF_MS, MIN_BACKOFF_MS
 from roundledger.client.certificate_store import CertificateStore
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.exclusions import KnownExclusions
 from roundledger.client.lineage import Version
 from roundledger.client.runner import SlotRunner
-from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS, Session
+from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.verdict_reports import VerdictReports
 from roundledger.client.weights_cache import WeightsCache

@@ -18,6 +18,7 @@ from roundledger.client.auditor import (
     audit_contribution,
     fetch_challenge_outcome,
 )
+from roundledger.client.call_schedule import MAX_BACKOFF_MS
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
 from roundledger.client.events import (
@@ -35,7 +36,7 @@ from roundledger.client.reference import ReferenceMismatchError, verify_against_
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.restores import LedgerRestoredError, RestoreWatcher
 from roundledger.client.runner import ProgramRunner, SlotRunner
-from roundledger.client.session import DEFAULT_SUSPICION_MS, MAX_BACKOFF_MS, Session
+from roundledger.client.session import DEFAULT_SUSPICION_MS, Session
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope, wait_for_event
@@ -99,7 +100,7 @@ def _configure_session(
     session: Session, manifest: Manifest, round_ms: int, host_count: int
 ) -> None:
     session.min_hedge_ms = compute_min_hedge_ms(manifest, host_count, round_ms)
-    session.suspicion_ms = max(DEFAULT_SUSPICION_MS, MIN_SUSPICION_ROUNDS * round_ms)
+    session.suspects.suspicion_ms = max(DEFAULT_SUSPICION_MS, MIN_SUSPICION_ROUNDS * round_ms)
     session.max_backoff_ms = min(MAX_BACKOFF_MS, MAX_BACKOFF_ROUND_FRACTION * round_ms)
 
 

@@ -20,7 +20,7 @@ from roundledger.client.state_directory import (
     read_key,
     save_successor,
 )
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import retry_until_success, run_concurrently
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
@@ -273,14 +273,12 @@ async def _save_with_retries(
     successor: Invitation,
     on_retry: Callable[[Exception], None] | None,
 ) -> None:
-    while True:
-        try:
-            await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
-            return
-        except (ConfigurationError, StorageError) as error:
-            if on_retry:
-                on_retry(error)
-        await asyncio.sleep(RETRY_DELAY_MS / 1000)
+    await retry_until_success(
+        lambda: asyncio.to_thread(_verify_and_save, state_directory, invitation, successor),
+        (ConfigurationError, StorageError),
+        RETRY_DELAY_MS,
+        lambda error, _: on_retry(error) if on_retry else None,
+    )
 
 
 def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:

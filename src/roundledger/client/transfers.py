@@ -8,18 +8,13 @@ from functools import partial
 
 from msgspec import structs
 
-from roundledger.client.session import (
-    BACKOFF_FRACTION,
-    MAX_BACKOFF_MS,
-    MIN_BACKOFF_MS,
-    STALL_TIMEOUT_MS,
-    Session,
-)
+from roundledger.client.call_schedule import STALL_TIMEOUT_MS, compute_backoff_ms
+from roundledger.client.session import Session
 from roundledger.client.shard_mirror import ShardMirror
 from roundledger.concurrency import compute_by_size, get_monotonic_ms, run_concurrently
 from roundledger.network.bandwidth import MIN_CHUNK_BYTES, BandwidthLimit
 from roundledger.protocol.api import stripes
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead, WholeObjectRange
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import VerificationError
@@ -71,6 +66,13 @@ class Download:
         """Before any transfer, multiply `range_bytes` to reach `min_bytes` or `MAX_RANGE_BYTES`."""
         factor = min(-(-min_bytes // self.range_bytes), MAX_RANGE_BYTES // self.range_bytes)
         self.range_bytes *= max(1, factor)
+
+    def fill_ranges(self, data: memoryview) -> None:
+        """Take the whole object, and end the requests in flight."""
+        offsets = range(0, self.total_bytes, self.range_bytes)
+        self.ranges = {offset: data[offset : offset + self.range_bytes] for offset in offsets}
+        for task in self.range_tasks.values():
+            task.cancel()
 
     def assemble_ranges(self) -> Buffer:
         """Return the verified object."""
@@ -209,8 +211,7 @@ class Downloader:
                     progress_ms, failed_count = get_monotonic_ms(), len(indexes)
                 if (elapsed_ms := get_monotonic_ms() - progress_ms) >= timeout_ms:
                     raise UnavailableError(f"the dataset mirror fails: {outage}") from error
-            backoff_ms = min(MAX_BACKOFF_MS, max(MIN_BACKOFF_MS, elapsed_ms * BACKOFF_FRACTION))
-            await asyncio.sleep(backoff_ms / 1000)
+            await asyncio.sleep(compute_backoff_ms(elapsed_ms) / 1000)
 
     async def _fetch_chunks(self, dataset: PartialDataset, missing_indexes: list[int]) -> None:
         names = list(map(NodeRole.AGGREGATOR.format_name, range(self.manifest.aggregator_count)))
@@ -270,6 +271,9 @@ class Downloader:
                 rotation=rotation,
                 verify_reply=partial(_verify_length, byte_count),
             )
+            if isinstance(reply, WholeObjectRange) and reply.total_bytes == download.total_bytes:
+                download.fill_ranges(reply.whole_data)
+                raise asyncio.CancelledError  # This task is one of those that it has cancelled.
             return reply.data
 
         async def fetch_range(offset: int, rotation: int) -> None:

@@ -20,7 +20,7 @@ from roundledger.network.http_mapping import (
     format_target,
 )
 from roundledger.network.tls import ServerTrust, normalize_url
-from roundledger.protocol.api.stripes import ByteRange, RangeRead
+from roundledger.protocol.api.stripes import ByteRange, RangeRead, WholeObjectRange
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
 from roundledger.protocol.errors import DecodingError
@@ -214,7 +214,10 @@ class HttpTransport:
         if response.status == HTTPStatus.OK:
             # A cache may ignore the range and send the whole object.
             body = await exchange.read_body(MAX_REPLY_BYTES, self.download_limit)
-            return ByteRange(memoryview(body)[read.offset :][: read.max_bytes], len(body))
+            data = memoryview(body)[read.offset :][: read.max_bytes]
+            if len(data) == len(body):
+                return ByteRange(data, len(body))
+            return WholeObjectRange(data, len(body), whole_data=memoryview(body))
         match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
         if match is None or int(match[1] or read.offset) != read.offset:
             raise DecodingError(f"Content-Range does not start at offset={read.offset}")

@@ -13,6 +13,7 @@ from roundledger.ledger.snapshots import (
 )
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.network.node_health import NodeHealth
 from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
@@ -72,7 +73,7 @@ class LedgerFollower:
         first_index = context.node_index % len(names)
         # In order of preference.
         self._replica_names = names[first_index:] + names[:first_index]
-        self._penalty_end_ms = dict.fromkeys(names, 0)
+        self._health = NodeHealth(TIMEOUT_PENALTY_MS)
         self._min_margin_ms = scale_timeout_ms(context.run.manifest, MIN_POLL_MARGIN_MS)
         self._max_staleness_ms = scale_timeout_ms(context.run.manifest, MAX_STALENESS_MS)
         self._poll_margin_ms = self._min_margin_ms
@@ -165,7 +166,9 @@ class LedgerFollower:
     def _rank_replicas(self) -> list[str]:
         """Omit the replicas that lately timed out, unless all did."""
         now_ms = get_monotonic_ms()
-        names = [name for name in self._replica_names if self._penalty_end_ms[name] <= now_ms]
+        names = [
+            name for name in self._replica_names if not self._health.is_suspected(name, now_ms)
+        ]
         return names or self._replica_names
 
     async def _run_barrier(self, _: list[None]) -> None:
@@ -228,7 +231,7 @@ class LedgerFollower:
                 ) from rejection
 
     def _record_timeout(self, name: str) -> None:
-        self._penalty_end_ms[name] = get_monotonic_ms() + TIMEOUT_PENALTY_MS
+        self._health.suspect_node(name, get_monotonic_ms())
         self._poll_margin_ms = min(MAX_POLL_MARGIN_MS, 2 * self._poll_margin_ms)
         self._calls.abort_calls(name)
 
@@ -258,7 +261,7 @@ class LedgerFollower:
             )
             self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
             # Every replica must see the anchor soon, so that it refuses its clients.
-            self._penalty_end_ms = dict.fromkeys(self._penalty_end_ms, 0)
+            self._health.clear_nodes()
             raise UnavailableError(str(error)) from error
         self._problems.clear_problem("ledger_forked")
         self._is_anchored = True

@@ -18,6 +18,7 @@ from roundledger.protocol.api.stripes import (
     ByteRange,
     ObjectRead,
     UpdatesRead,
+    WholeObjectRange,
 )
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -234,6 +235,9 @@ class UpdateExporter:
             byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
             request = replace(request, offset=offset, max_bytes=byte_count)
             reply = await self._session.call(names, endpoint, request, rotation=rotation)
+            if isinstance(reply, WholeObjectRange):
+                await asyncio.to_thread(file.write, reply.whole_data[offset:total_bytes])
+                return
             await asyncio.to_thread(file.write, reply.data[:byte_count])
 
     def _verify_sum(self, path: Path, commit: CommittedRound, stripe_index: int) -> _Copy:

@@ -1,11 +1,10 @@
 """Reads what a cheater can copy: the headers and updates of committed rounds."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Literal, TypeVar
 
 from roundledger.client.reader import Reader
+from roundledger.concurrency import retry_until_success
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.api.stripes import GET_UPDATES, StripeUpload, UpdatesRead
 from roundledger.protocol.digests import hash_object
@@ -25,10 +24,7 @@ T = TypeVar("T")
 
 async def retry_until_found(read_value: Callable[[], Awaitable[T]]) -> T:
     """A replica can lag, and a rollback can abandon a round until it is derived again."""
-    while True:
-        with suppress(NotFoundError):
-            return await read_value()
-        await asyncio.sleep(RETRY_INTERVAL_MS / 1000)
+    return await retry_until_success(read_value, NotFoundError, RETRY_INTERVAL_MS)
 
 
 async def wait_for_round(

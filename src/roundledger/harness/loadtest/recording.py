@@ -113,8 +113,8 @@ def _encode_without_bulk(message: object) -> tuple[bytes, BulkBytes | None]:
     match message:
         case StripeUpload(payload=data):
             message = structs.replace(message, payload=memoryview(b""))
-        case ByteRange(data=data):
-            message = structs.replace(message, data=memoryview(b""))
+        case ByteRange(data, total_bytes, is_permanent):
+            message = ByteRange(memoryview(b""), total_bytes, is_permanent)
         case Duties(deltas=deltas):
             digests = tuple(memoryview(hash_object(delta)) for delta in deltas)
             return encode(structs.replace(message, deltas=digests)), None

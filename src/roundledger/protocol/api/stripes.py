@@ -56,6 +56,12 @@ class ByteRange(Message, frozen=True):
     is_permanent: bool = True
 
 
+class WholeObjectRange(ByteRange, frozen=True, kw_only=True):
+    """From a cache that ignored the range. A caller that needs further ranges takes them here."""
+
+    whole_data: memoryview
+
+
 class ObjectRead(RangeRead, frozen=True):
     stripe_index: Unsigned
     # The round that produced the object. The initial weights have round 0.

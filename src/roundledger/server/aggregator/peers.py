@@ -6,6 +6,8 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.network.node_health import NodeHealth
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
@@ -34,7 +36,7 @@ class PeerGroup:
         self._transport = context.transport
         self._stripe_index = stripe_index
         self._timeout_ms = timeout_ms
-        self._suspected_until: dict[str, float] = {}
+        self._health = NodeHealth(SUSPICION_MS)
         self.own_name = NodeRole.AGGREGATOR.format_name(context.node_index)
         self.member_names = context.run.manifest.list_group_names(stripe_index)
         self.peer_names = [name for name in self.member_names if name != self.own_name]
@@ -53,11 +55,10 @@ class PeerGroup:
         return self.rotate_members(offset).index(self.own_name)
 
     def is_suspected(self, name: str) -> bool:
-        return self._suspected_until.get(name, 0) > asyncio.get_running_loop().time()
+        return self._health.is_suspected(name, get_monotonic_ms())
 
     def sort_by_health(self, names: list[str]) -> list[str]:
-        now = asyncio.get_running_loop().time()
-        return sorted(names, key=lambda name: max(now, self._suspected_until.get(name, now)))
+        return self._health.sort_nodes(names, get_monotonic_ms())
 
     async def call(
         self,
@@ -73,9 +74,9 @@ class PeerGroup:
                 name, endpoint, request, timeout_ms=self._timeout_ms + work_ms
             )
         except UnavailableError:
-            self._suspected_until[name] = asyncio.get_running_loop().time() + SUSPICION_MS / 1000
+            self._health.suspect_node(name, get_monotonic_ms())
             raise
-        self._suspected_until.pop(name, None)
+        self._health.clear_node(name)
         return reply
 
     async def try_members(

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from roundledger.client.reader import Reader
 from roundledger.client.reference import fetch_base_weights
-from roundledger.concurrency import get_monotonic_ms, wait_for_event
+from roundledger.concurrency import get_monotonic_ms, retry_until_success, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
@@ -236,13 +236,12 @@ class Judge:
         self, command: RecordVerdict | RecordVariation | RecordEquivocation
     ) -> None:
         """Retry through a failover, which must not cost another execution."""
-        while True:
-            try:
-                reply = await self._follower.propose(command)
-                break
-            except UnavailableError:
-                self._verify_signatures(command)
-                await asyncio.sleep(PROPOSAL_RETRY_MS / 1000)
+        reply = await retry_until_success(
+            lambda: self._follower.propose(command),
+            UnavailableError,
+            PROPOSAL_RETRY_MS,
+            lambda *_: self._verify_signatures(command),
+        )
         if reply.rejection is None:
             self.counts["verdicts"] += 1
         else:

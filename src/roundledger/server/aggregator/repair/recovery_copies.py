@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
-from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.concurrency import get_monotonic_ms, retry_until_success, run_concurrently
 from roundledger.protocol.api.reads import (
     GET_CERTIFICATE,
     READ_ENTRIES,
@@ -56,14 +56,11 @@ SEARCHED_WINDOW_COUNT = 8
 
 
 async def _retry_until_done(action: Callable[[], Awaitable[ValueT]]) -> ValueT:
-    failure_count = 0
-    while True:
-        try:
-            return await action()
-        except RECOVERABLE_ERRORS as error:
-            if (failure_count := failure_count + 1) == LOGGED_FAILURE_COUNT:
-                logger.warning("a copy for `restore` keeps failing: %s", error)
-        await asyncio.sleep(RETRY_DELAY_MS / 1000)
+    def log_failure(error: Exception, failure_count: int) -> None:
+        if failure_count == LOGGED_FAILURE_COUNT:
+            logger.warning("a copy for `restore` keeps failing: %s", error)
+
+    return await retry_until_success(action, RECOVERABLE_ERRORS, RETRY_DELAY_MS, log_failure)
 
 
 class _Milestone(NamedTuple):

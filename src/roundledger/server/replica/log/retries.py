@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 from typing import TypeVar
 
+from roundledger.concurrency import retry_until_success
 from roundledger.storage.disk import StorageError
 
 RETRY_DELAY_MS = 200
@@ -15,12 +16,10 @@ logger = logging.getLogger(__name__)
 
 
 async def retry_operation(file_name: str, operation: Callable[[], T]) -> T:
-    is_logged = False
-    while True:
-        try:
-            return await asyncio.to_thread(operation)
-        except StorageError as error:
-            if not is_logged:
-                logger.error("cannot access %s: %s", file_name, error)
-            is_logged = True
-            await asyncio.sleep(RETRY_DELAY_MS / 1000)
+    def log_failure(error: Exception, failure_count: int) -> None:
+        if failure_count == 1:
+            logger.error("cannot access %s: %s", file_name, error)
+
+    return await retry_until_success(
+        lambda: asyncio.to_thread(operation), StorageError, RETRY_DELAY_MS, log_failure
+    )

@@ -1,8 +1,8 @@
 """Finds the final contributions whose passes no longer stand, after a conviction."""
 
-import asyncio
 from typing import NoReturn
 
+from roundledger.concurrency import retry_until_success
 from roundledger.ledger.audits.hooks import list_liable_auditors
 from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
 from roundledger.ledger.audits.rechecks import has_suspect_capacity
@@ -134,8 +134,6 @@ class VoidedPasses:
         return self._state.revision, sum(map(len, disproved)), *convictions
 
     async def _scan_round_with_retries(self, round_number: RoundNumber) -> list[FinalContribution]:
-        while True:
-            try:
-                return await self.scan_round(round_number)
-            except UnavailableError:
-                await asyncio.sleep(RETRY_DELAY_MS / 1000)
+        return await retry_until_success(
+            lambda: self.scan_round(round_number), UnavailableError, RETRY_DELAY_MS
+        )
