@@ -163,7 +163,7 @@ def _format_report(report: ReplayReport) -> list[str]:
         f"Checked: {'; '.join(counts)}.",
         *(
             f"Convicted: participant {item.participant_index}, for {item.offence} in round "
-            f"{item.slot.round_number}{'' if item in report.convictions else ', and readmitted'}."
+            f"{item.slot.round_number}{'' if item in report.convictions else ', and pardoned'}."
             for item in (*(pardon.conviction for pardon in report.pardons), *report.convictions)
         ),
         *(

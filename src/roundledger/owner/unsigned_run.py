@@ -151,7 +151,9 @@ class UnsignedRun:
             *(item.invite.participant_index + 1 for item in participants),
             0,
         )
-        order_count = len(actions) + sum(bool(item.probation_count) for item in participants)
+        order_count = len(actions) + sum(
+            bool(item.build_probation_action()) for item in participants
+        )
         create_owner_directory(staged.owner_path, self._owner_seed, invite_count, order_count)
         write_inheritance(staged, run, self._owner_key, participants, actions)
 
