@@ -20,3 +20,11 @@ New records are maps that omit default values, so an added field changes no earl
 | Commands and orders | A tagged array whose one element is a map | One union cannot hold both array-like and map-like structs |
 | A new field of a released array | A union of the old element and a map, in the same position | The same restriction does not apply to a list or an integer beside a map |
 | A command or order that no stored ledger has | May apply in every version | It cannot change a replay. `retire` and invites with ids use this, so version 1 runs need no second code path |
+
+## The two hidden fields
+
+| Field | Decision | Reason |
+|---|---|---|
+| An order's authorization, after its signature | A named element of requests and order files. Only the reader of 0.3.0's files splits a signature | Nothing else depended on the suffix |
+| Whether an order needs one: a multiple of 1,000 from 10^15 on | Every order from 10^15 on, which is every order that is numbered by the clock | The multiples only let release 0.2.0 add 1 to a later ledger's number. The threshold must stay while the order files of 0.1.0 and 0.2.0 are valid, because they have no authorization |
+| The exclusions digest, after the signature of a header or a pass | Unchanged, not built | Stored ledgers need its reader for good, so a named form would be a second one, in every comparison of two headers. It would also give headers a variable layout on the hottest path |

@@ -12,7 +12,8 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Order, Pause, Resume, Revoke
 from roundledger.protocol.replies import InvalidRequestError
-from roundledger.protocol.signatures import SIGNATURE_BYTES
+from roundledger.protocol.signatures import Signed
+from roundledger.storage.local_files import write_record_file
 from tests.support.commands import (
     create_small_run,
     list_orders,
@@ -67,18 +68,24 @@ def test_replicas_take_the_record_of_an_order_file_and_orders_of_earlier_release
         request = OrderRequest(order)
         query_cluster(owner.directory, lambda session: session.call_replica(SUBMIT_ORDER, request))
 
-    other_authorization = owner.sign_order(Pause()).signature[SIGNATURE_BYTES:]
+    other_authorization = owner.sign_order(Pause()).authorization
     run_json("pause", path, "--output", tmp_path / "order")
     (order,) = read_order_file(tmp_path / "order", owner.run)
-    signature = order.signature[:SIGNATURE_BYTES]
     with start_cluster(path):
-        for suffix in (b"", b"short", signature, other_authorization):
+        post_order(released := owner.key.sign(owner.run.run_id, Order(1, Resume())))
+        for authorization in (None, order.signature, other_authorization):
             with pytest.raises(InvalidRequestError, match="authorization"):
-                post_order(replace(order, signature=signature + suffix))
+                post_order(replace(order, authorization=authorization))
         post_order(order)
-        released = owner.key.sign(owner.run.run_id, Order(order.body.sequence_number + 1, Resume()))
-        post_order(released)
-        assert [item.signature for item in list_orders(path)] == [signature, released.signature]
+        assert list_orders(path) == [released, Signed(order.body, order.signature)]
+
+
+def test_order_file_of_release_0_3_0_keeps_its_authorization(paths, tmp_path):
+    owner = Owner(paths[0])
+    order = owner.sign_order(Pause())
+    stored = [[order.body, order.signature + order.authorization]], []
+    write_record_file(tmp_path / "order", "orders", stored)
+    assert read_order_file(tmp_path / "order", owner.run) == (order,)
 
 
 def test_a_clock_beyond_the_range_of_order_numbers_leaves_the_counters_usable(paths):

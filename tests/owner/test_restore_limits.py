@@ -53,7 +53,7 @@ def test_order_numbers_rise_across_repeated_restores(tmp_path):
     copies = [Owner(shutil.copytree(tmp_path / "run", tmp_path / name)) for name in "ab"]
     orders = [owner.sign_order(Pause())]
     shutil.copytree(tmp_path / "a/owner", tmp_path / "run/owner", dirs_exist_ok=True)
-    owner.skip_used_numbers(invite_count=0, order_count=0)
+    owner.skip_used_numbers(invite_count=0, last_order_number=0)
     for item in (owner, *copies):
         time.sleep(0.01)
         orders.append(item.sign_order(Pause()))

@@ -213,6 +213,6 @@ async def test_inherited_invite_goes_only_to_its_key():
 async def test_used_numbers_count_the_orders():
     replica = ScriptedReplica()
     service = OwnershipService(Mock(), replica)
-    assert (await service.get_used_numbers(Empty())).order_count == 0
+    assert (await service.get_used_numbers(Empty())).last_order_number == 0
     replica.apply_order(Pause())
-    assert (await service.get_used_numbers(Empty())).order_count == 1
+    assert (await service.get_used_numbers(Empty())).last_order_number == 1

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from roundledger.protocol.api import reads, related_runs
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.history import Advisory, ChainLink
+from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import Retire
 from roundledger.protocol.replies import InvalidRequestError, Position
 from roundledger.protocol.rpc import Service
@@ -45,7 +46,7 @@ class ScriptedParent:
 
 def add_parent(configuration, random):
     """Only a version 2 run logs its parent."""
-    return dataclasses.replace(configuration, has_parent=configuration.policy.draws_at_acceptance)
+    return dataclasses.replace(configuration, has_parent=isinstance(configuration.policy, PolicyV2))
 
 
 async def prove_fake_in_parent(injector):

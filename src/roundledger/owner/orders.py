@@ -23,7 +23,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.order_authorization import AuthorizedOrder, split_authorization
+from roundledger.protocol.order_authorization import widen_order
 from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate, Resume
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -67,14 +67,14 @@ def present_credential(session: Session, credential: str) -> None:
 
 
 async def fetch_last_number(session: Session) -> int:
-    return (await session.call_replica(GET_USED_NUMBERS, Read())).order_count
+    return (await session.call_replica(GET_USED_NUMBERS, Read())).last_order_number
 
 
 async def skip_used_numbers(session: Session, owner: Owner) -> int:
     """Return the number of the ledger's last order."""
     used = await session.call_replica(GET_USED_NUMBERS, Read())
-    owner.skip_used_numbers(used.invite_count, used.order_count)
-    return used.order_count
+    owner.skip_used_numbers(used.invite_count, used.last_order_number)
+    return used.last_order_number
 
 
 async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
@@ -95,8 +95,7 @@ async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
 async def _send_order(session: Session, order: Signed[Order]) -> _Refusal | None:
     """Return None if the order is applied, and raise if its outcome is unknown."""
     transport = _CountingTransport(session.transport)
-    order, authorization = split_authorization(order)
-    request = OrderRequest(AuthorizedOrder(order.body, order.signature), authorization)
+    request = OrderRequest(widen_order(order))
     try:
         await session.call(session.replica_names, SUBMIT_ORDER, request, transport=transport)
     except InvalidRequestError as error:

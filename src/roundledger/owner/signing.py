@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec.structs import fields
+from msgspec.structs import astuple, fields
 
 from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import find_state_home
@@ -31,10 +31,10 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import (
+    MIN_AUTHORIZED_NUMBER,
     AuthorizedOrder,
     authorize_order,
-    compute_authorized_number,
-    split_authorization,
+    widen_order,
 )
 from roundledger.protocol.orders import (
     Action,
@@ -49,7 +49,9 @@ from roundledger.protocol.orders import (
 )
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
+    SIGNATURE_BYTES,
     KeySeed,
+    Signature,
     Signed,
     SigningKey,
     verify_signature,
@@ -77,7 +79,7 @@ _SecretAction = ReplaceReplicaKey | ReplaceBeacon
 class _Counters(Record, frozen=True):
     # Above every index that an invite names, and every one that this directory has seen enrolled.
     invite_count: Unsigned
-    order_count: Unsigned
+    last_order_number: Unsigned
 
 
 class _InviteCount(Record, frozen=True):
@@ -87,8 +89,19 @@ class _InviteCount(Record, frozen=True):
     counters_identity: str = ""
 
 
+class _StoredOrder(Record, frozen=True):
+    body: Order
+    # Release 0.3.0 appended the authorization.
+    signature: Annotated[bytes, msgspec.Meta(max_length=2 * SIGNATURE_BYTES)]
+    authorization: Signature | None = None
+
+    def convert_order(self) -> AuthorizedOrder:
+        signature, suffix = self.signature[:SIGNATURE_BYTES], self.signature[SIGNATURE_BYTES:]
+        return AuthorizedOrder(self.body, signature, self.authorization or suffix or None)
+
+
 class _OrderFile(Record, frozen=True):
-    orders: tuple[AuthorizedOrder, ...]
+    orders: tuple[_StoredOrder, ...]
     # The directory from which the file is submitted may lack these.
     revoked_certificates: tuple[CertificateId, ...] = ()
     fingerprints: tuple[Signed[SealedFingerprints], ...] = ()
@@ -100,10 +113,12 @@ def generate_seed() -> KeySeed:
     return secrets.token_bytes(KEY_SEED_BYTES)
 
 
-def create_owner_directory(path: Path, seed: KeySeed, invite_count: int, order_count: int) -> None:
+def create_owner_directory(
+    path: Path, seed: KeySeed, invite_count: int, last_order_number: int
+) -> None:
     path.mkdir(mode=0o700)
     write_key_file(path / _KEY_FILE, seed)
-    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, order_count))
+    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, last_order_number))
 
 
 def _read_invite_count(path: Path) -> _InviteCount:
@@ -171,7 +186,7 @@ class Owner:
                 raise ConfigurationError(
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
-        sequence_number = self._advance_counters(signs_order=True).order_count
+        sequence_number = self._advance_counters(signs_order=True).last_order_number
         if isinstance(action, _SecretAction):
             with self.lock_files():
                 numbers = self.read_original_numbers()
@@ -204,9 +219,9 @@ class Owner:
                     raise
         return orders
 
-    def skip_used_numbers(self, invite_count: int, order_count: int) -> None:
+    def skip_used_numbers(self, invite_count: int, last_order_number: int) -> None:
         """Catch up with the ledger, after the counters were restored from a backup."""
-        self._advance_counters(used=_Counters(invite_count, order_count))
+        self._advance_counters(used=_Counters(invite_count, last_order_number))
 
     def lock_files(self) -> AbstractContextManager[object]:
         """Exclude other commands that change the run directory. Signing takes this lock too."""
@@ -299,8 +314,8 @@ class Owner:
         stored = read_record_file(self._counters_path, "counters", _Counters)
         paths = filter(None, (self.directory.invite_count_path, self._external_count_path))
         counts = (_read_invite_count(path).invite_count for path in paths)
-        order_count = max(stored.order_count, self.read_saved_number("order-number"))
-        return _Counters(max(stored.invite_count, *counts), order_count)
+        last_order_number = max(stored.last_order_number, self.read_saved_number("order-number"))
+        return _Counters(max(stored.invite_count, *counts), last_order_number)
 
     def _advance_counters(
         self, *, invite_count: int = 0, signs_order: bool = False, used: _Counters | None = None
@@ -309,10 +324,10 @@ class Owner:
         with self.lock_files():
             stored = self._read_counters()
             next_index = max(stored.invite_count, used.invite_count if used else 0)
-            last_number = max(stored.order_count, used.order_count if used else 0)
+            last_number = max(stored.last_order_number, used.last_order_number if used else 0)
             if signs_order:
                 # A restore can leave no trace, and the order files from before it stay valid.
-                last_number = compute_authorized_number(max(last_number, time.time_ns() // 1000))
+                last_number = max(last_number + 1, time.time_ns() // 1000, MIN_AUTHORIZED_NUMBER)
                 if last_number > MAX_INTEGER:
                     raise ConfigurationError(
                         f"order number {last_number} exceeds {MAX_INTEGER}; correct the clock"
@@ -329,7 +344,7 @@ def write_order_file(
     fingerprints: Sequence[Signed[SealedFingerprints]] = (),
     credential: str = "",
 ) -> None:
-    records = tuple(AuthorizedOrder(order.body, order.signature) for order in orders)
+    records = tuple(_StoredOrder(*astuple(widen_order(order))) for order in orders)
     content = _OrderFile(records, tuple(sorted(revoked)), tuple(fingerprints), credential)
     if len(encode(content)) > MAX_RECORD_FILE_BYTES - 1024:
         raise ConfigurationError(
@@ -351,7 +366,8 @@ def read_order_revocations(path: Path) -> frozenset[CertificateId]:
 
 
 def read_order_file(path: Path, run: Run) -> tuple[Signed[Order], ...]:
-    orders = read_record_file(path, "orders", _OrderFile).orders
+    stored = read_record_file(path, "orders", _OrderFile).orders
+    orders = tuple(item.convert_order() for item in stored)
     for order in orders:
-        verify_signature(run.run_id, split_authorization(order)[0], run.manifest.owner_key)
+        verify_signature(run.run_id, order, run.manifest.owner_key)
     return orders

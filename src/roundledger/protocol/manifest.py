@@ -94,10 +94,6 @@ class Policy(Record, frozen=True):
         return Rederivation.FULL
 
     @property
-    def draws_at_acceptance(self) -> bool:
-        return False
-
-    @property
     def divergence_loss_count(self) -> int:
         return 0
 
@@ -106,10 +102,6 @@ class PolicyV2(Policy, frozen=True):
     rederivation: Rederivation = Rederivation.SELECTIVE
     # The run pauses after this many excessive losses in a row. 0: never.
     divergence_loss_count: Unsigned = 100
-
-    @property
-    def draws_at_acceptance(self) -> bool:
-        return True
 
 
 class ParentLink(Record, frozen=True):

@@ -46,7 +46,7 @@ class State(NamedTuple):
 class Timeline:
     def __init__(self, run: Run) -> None:
         self.run = run
-        self.draws_at_acceptance = run.manifest.policy.draws_at_acceptance
+        self.draws_at_acceptance = run.manifest.format_version > 1
         initial = RoundAttempt(run, 0, None, 0, 0, run.manifest.policy.audit, final_index=0)
         terms = build_initial_terms(run.manifest)
         # Both lists are indexed by log index.

@@ -14,7 +14,8 @@ from roundledger.protocol.takedowns import Exclusion, RemovedChunks
 class UsedNumbers(Reply, frozen=True):
     # One more than the highest enrolled or revoked participant index.
     invite_count: Unsigned
-    order_count: Unsigned
+    # 0 before the first order.
+    last_order_number: Unsigned
 
 
 class OrdersRead(Read, frozen=True):

@@ -173,7 +173,7 @@ class Evaluator:
         return reads_chunks(self.resources.program, slot, (), ranges)
 
     async def _fetch_exclusions(self) -> tuple[Exclusion, ...]:
-        if self._run.manifest.format_version == 1:
+        if not self._run.manifest.rules.allows_takedowns:
             return ()
         return (await Reader(self.downloader.session).fetch_takedowns()).exclusions
 

@@ -50,8 +50,8 @@ class OwnershipService:
         await self._applier.prepare_read(request)
         state = self._state
         invite_count = max(state.next_participant_index, 1 + max(state.revocations, default=-1))
-        order_count = state.orders[-1].body.sequence_number if state.orders else 0
-        return ownership.UsedNumbers(state.position, invite_count, order_count)
+        last_number = state.orders[-1].body.sequence_number if state.orders else 0
+        return ownership.UsedNumbers(state.position, invite_count, last_number)
 
     async def list_orders(self, request: ownership.OrdersRead) -> ownership.OrdersReply:
         await self._applier.synchronize()
