@@ -1,31 +1,30 @@
-"""Time a `llama` contribution on a GPU beside bfloat16 PyTorch, or compare it with a CPU's.
+"""Time a GPU's start and a `llama` contribution, beside Transformers with bfloat16 autocast.
 
-The baseline runs eagerly, with autocast, SDPA and fused Adam. Exact steps include their digests.
+The baseline runs eagerly, with SDPA, clipping and fused Adam. Exact steps include their digests.
 """
 
 import argparse
+import resource
 import statistics
 import time
+from functools import partial
 
 import torch
+from transformers import LlamaConfig, LlamaForCausalLM
 
-from benchmarks.llama_models import (
-    RANDOM_TOKENS,
-    SHAPES,
-    compute_bfloat16_gradients,
-    create_parameters,
-    create_program,
-)
+from benchmarks.llama_models import RANDOM_TOKENS, SHAPES, create_program
 from benchmarks.reporting import create_parser, measure_seconds, print_progress, print_result
 from roundledger.protocol.contributions import Slot
-from roundledger.training.execution import execute_contribution, iterate_contribution
-from roundledger.training.llama.fused import load_weights
+from roundledger.training.device_test import compute_test_digests
+from roundledger.training.execution import iterate_contribution
+from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.model import BETA1, BETA2
 from roundledger.training.llama.program import LlamaProgram
-from roundledger.training.llama.runtime import load_backend
-from roundledger.training.llama.windows import parse_windows, select_windows
-from roundledger.training.registry import build_initial_weights, load_program
+from roundledger.training.registry import build_initial_weights
+from roundledger.training.self_test import verify_program
 from roundledger.training.weights import Weights
+
+GIB = 2**30
 
 
 def time_exact_steps(program: LlamaProgram, weights: Weights) -> list[float]:
@@ -34,16 +33,29 @@ def time_exact_steps(program: LlamaProgram, weights: Weights) -> list[float]:
     return [time.perf_counter(), *(time.perf_counter() for _ in computation), time.perf_counter()]
 
 
-def time_bfloat16_steps(program: LlamaProgram, weights: Weights) -> list[float]:
-    dimensions, times = program.dimensions, [time.perf_counter()]
-    vector = load_weights(load_backend(program.device), weights.get_stripes())
-    parameters = create_parameters(dimensions, vector)
-    optimizer = torch.optim.Adam(
-        parameters.values(), dimensions.learning_rate, (BETA1, BETA2), fused=True
+def time_baseline_steps(dimensions: Dimensions) -> list[float]:
+    configuration = LlamaConfig(
+        vocab_size=dimensions.vocabulary_size,
+        hidden_size=dimensions.width,
+        intermediate_size=dimensions.mlp_width,
+        num_hidden_layers=dimensions.layer_count,
+        num_attention_heads=dimensions.query_width // dimensions.head_width,
+        num_key_value_heads=dimensions.kv_head_count,
+        head_dim=dimensions.head_width,
+        tie_word_embeddings=bool(dimensions.is_head_tied),
+        use_cache=False,
     )
-    for index in range(dimensions.local_steps):
-        data = RANDOM_TOKENS.read_ranges(select_windows(dimensions, 0, index, 1, 0))
-        compute_bfloat16_gradients(dimensions, parameters, parse_windows(dimensions, data))
+    with torch.device("cuda"):
+        model = LlamaForCausalLM(configuration)
+    parameters, shape = list(model.parameters()), (dimensions.batch_size, dimensions.context_length)
+    optimizer = torch.optim.Adam(parameters, dimensions.learning_rate, (BETA1, BETA2), fused=True)
+    times = [time.perf_counter()]
+    for _ in range(dimensions.local_steps):
+        tokens = torch.randint(dimensions.vocabulary_size, shape, device="cuda")
+        with torch.autocast("cuda", torch.bfloat16):
+            loss = model(tokens, labels=tokens).loss
+        loss.backward()
+        torch.nn.utils.clip_grad_norm_(parameters, 1.0)
         optimizer.step()
         optimizer.zero_grad()
         torch.cuda.synchronize()
@@ -51,73 +63,75 @@ def time_bfloat16_steps(program: LlamaProgram, weights: Weights) -> list[float]:
     return times
 
 
-def measure_speed(program: LlamaProgram, weights: Weights, options: argparse.Namespace) -> dict:
-    variants = {"exact": time_exact_steps, "bfloat16": time_bfloat16_steps}
+def measure_start(program: LlamaProgram) -> dict:
+    """Run what `join` runs before its download. Empty Triton's cache for a first start."""
+    tests = {
+        "small_model_and_layer_seconds": partial(verify_program, program, None),
+        "whole_steps_seconds": partial(compute_test_digests, program, program.device),
+    }
+    return {name: measure_seconds(test) for name, test in tests.items()} | read_peak_memory()
+
+
+def read_peak_memory() -> dict[str, float]:
+    return {
+        "allocated_gib": torch.cuda.max_memory_allocated() / GIB,
+        "reserved_gib": torch.cuda.max_memory_reserved() / GIB,
+        "host_gib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / GIB,
+    }
+
+
+def measure_speed(program: LlamaProgram, options: argparse.Namespace) -> dict:
+    variants = {"exact": partial(time_exact_steps, program, build_initial_weights(program))}
+    if options.baseline:
+        variants["baseline"] = partial(time_baseline_steps, program.dimensions)
     runs = {name: [] for name in variants}
-    total_bytes = torch.cuda.get_device_properties().total_memory
     for name in [*variants] * options.repeats:
         torch.cuda.empty_cache()
         torch.cuda.reset_peak_memory_stats()
-        limit_bytes = options.memory_gib * 2**30 if name == "exact" else total_bytes
-        torch.cuda.set_per_process_memory_fraction(min(1.0, limit_bytes / total_bytes))
-        times = variants[name](program, weights)
-        steps = [times[index + 1] - times[index] for index in range(1, options.steps)]
+        times = variants[name]()
+        step_seconds = statistics.median(
+            times[index + 1] - times[index] for index in range(1, options.steps)
+        )
+        total_seconds = times[-1] - times[0]
         runs[name].append(
             {
-                "step_ms": 1000 * statistics.median(steps),
-                "total_seconds": times[-1] - times[0],
-                "allocated_gib": torch.cuda.max_memory_allocated() / 2**30,
-                "reserved_gib": torch.cuda.max_memory_reserved() / 2**30,
+                "step_ms": 1000 * step_seconds,
+                "fixed_seconds": total_seconds - options.steps * step_seconds,
+                "tokens_per_second": program.dimensions.token_count / step_seconds,
+                **read_peak_memory(),
             }
         )
         print_progress(f"{name}: {runs[name][-1]}")
-    exact_ms, baseline_ms = (
-        statistics.median(run["step_ms"] for run in runs[name]) for name in runs
-    )
-    return {
-        "tokens_per_second": 1000 * program.dimensions.token_count / exact_ms,
-        "speed_ratio": baseline_ms / exact_ms,
-        **runs,
-    }
-
-
-def compare_digests(program: LlamaProgram, weights: Weights) -> dict:
-    self_test_seconds = measure_seconds(program.run_self_test)
-    gpu, cpu = (
-        execute_contribution(item, Slot(1, weights.digest, 0), weights, RANDOM_TOKENS)
-        for item in (program, load_program(program.recipe, "cpu"))
-    )
-    return {
-        "is_identical": gpu == cpu,
-        "gpu_digest": gpu.step_digests[-1].hex(),
-        "cpu_digest": cpu.step_digests[-1].hex(),
-        "self_test_seconds": self_test_seconds,
-    }
+    return runs
 
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("measure", choices=["speed", "digests"], help="what to compare")
     parser.add_argument("--shape", choices=SHAPES, default="1.2b", help="the model")
     parser.add_argument("--batch-size", type=int, default=4, help="windows per step")
     parser.add_argument("--context-length", type=int, default=1024, help="tokens per window")
-    parser.add_argument("--steps", type=int, default=3, help="local steps, at least 2")
+    parser.add_argument("--steps", type=int, default=8, help="local steps, at least 2")
     parser.add_argument("--repeats", type=int, default=3, help="timed runs of each variant")
-    parser.add_argument("--memory-gib", type=float, default=23, help="limit of the exact variant")
+    parser.add_argument("--device", default="cuda", help="such as cuda/host-gradients")
+    parser.add_argument("--memory-gib", type=float, help="limit PyTorch's GPU memory")
+    parser.add_argument("--baseline", action="store_true", help="also time Transformers")
     options = parser.parse_args()
+    if options.memory_gib:
+        total_bytes = torch.cuda.get_device_properties(0).total_memory
+        torch.cuda.set_per_process_memory_fraction(options.memory_gib * GIB / total_bytes)
     program = create_program(
         options.shape,
-        "cuda",
+        options.device,
+        is_balanced=True,
         batch_size=options.batch_size,
         context_length=options.context_length,
         local_steps=options.steps,
     )
-    weights = build_initial_weights(program)
-    if options.measure == "speed":
-        result = measure_speed(program, weights, options)
-    else:
-        result = compare_digests(program, weights)
-    print_result({**result, "gpu": torch.cuda.get_device_name()}, options.json)
+    program.fit_memory()
+    start = measure_start(program)
+    print_progress(f"start on {program.device}: {start}")
+    result = {"gpu": torch.cuda.get_device_name(), "device": program.device, "start": start}
+    print_result(result | measure_speed(program, options), options.json)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import numpy as np
 import torch
 
 from roundledger.protocol.digests import create_hasher
-from roundledger.protocol.recipe import LARGE_MODEL_CODEC
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_UPDATE_CODEC, SPREAD_NORM_CAP
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.evaluation import compute_mean_loss
@@ -22,17 +22,30 @@ SHAPES = {
     }.items()
 }
 SHAPES["3b"] = SHAPES["1.2b"] | {"width": 3072, "layer_count": 28, "head_width": 128}
-STRIPE_COUNTS = {"tiny": 2, "135m": 8, "1.2b": 48, "3b": 96}
+SHAPES["1.2b-1layer"] = SHAPES["1.2b"] | {"layer_count": 1}
+# No dimension is a power of two, and every optional feature is on.
+SHAPES["irregular"] = SHAPES["tiny"] | {
+    "is_head_tied": 0,
+    "rope_factor": 32,
+    "rope_original_length": 128,
+}
+SHAPES["wide"] = SHAPES["irregular"] | {"head_width": 128, "head_count": 4}
+SHAPES["narrow"] = SHAPES["irregular"] | {"head_width": 32, "kv_head_count": 3}
+STRIPE_COUNTS = {"135m": 8, "1.2b": 48, "1.2b-1layer": 12, "3b": 96}
 RANDOM_TOKENS = WholeDataset(create_hasher("benchmark").digest(2**18))
 
 
-def create_program(shape: str, device: str = "cpu", **settings: int) -> LlamaProgram:
+def create_program(
+    shape: str, device: str = "cpu", *, is_balanced: bool = False, **settings: int
+) -> LlamaProgram:
+    """With `is_balanced`, updates have the codec that `init` selects for a large model."""
     recipe = build_recipe(
         "llama",
         {**SHAPES[shape], **settings},
         RANDOM_TOKENS.text,
-        stripe_count=STRIPE_COUNTS[shape],
-        update_codec=LARGE_MODEL_CODEC,
+        stripe_count=STRIPE_COUNTS.get(shape, 2),
+        update_codec=LARGE_MODEL_UPDATE_CODEC if is_balanced else LARGE_MODEL_CODEC,
+        norm_cap=SPREAD_NORM_CAP if is_balanced else None,
     )
     return load_program(recipe, device)
 

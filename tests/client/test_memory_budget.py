@@ -22,7 +22,7 @@ def plan_for_limit(monkeypatch, limit_gib, cache_bytes=None):
     """The weights have 1 GiB, and four threads are allowed."""
     limit_bytes = PROCESS_BYTES + int(limit_gib * GIB)
     monkeypatch.setattr(memory_budget, "read_memory_limit_bytes", lambda: limit_bytes)
-    program = Mock(parameter_count=GIB // 4, device="cpu", fit_memory=lambda _: NEEDS)
+    program = Mock(parameter_count=GIB // 4, device="cpu", fit_memory=lambda: NEEDS)
     return plan_memory(program, 4, cache_bytes)
 
 

@@ -30,7 +30,7 @@ def plan_memory(program: Program, thread_count: int, cache_bytes: int | None) ->
     limit_bytes = read_memory_limit_bytes()
     weights_bytes = MIN_VERSION_COUNT * WEIGHT_BYTES * program.parameter_count
     fixed_bytes = PROCESS_BYTES + max(weights_bytes, cache_bytes or 0)
-    needs = program.fit_memory(limit_bytes - fixed_bytes)
+    needs = program.fit_memory()
     if (spare_bytes := limit_bytes - fixed_bytes - needs.execution_bytes) < 0:
         advice = "; lower --cache-mib" if (cache_bytes or 0) > weights_bytes else ""
         raise ConfigurationError(

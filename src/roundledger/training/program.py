@@ -115,10 +115,10 @@ class Program(ABC):
             raise ConfigurationError(f'device={name!r} is not supported: this program needs "cpu"')
         return "cpu"
 
-    def fit_memory(self, host_bytes: int) -> MemoryNeeds:
+    def fit_memory(self) -> MemoryNeeds:
         """Return the needs on `device`, or raise `ConfigurationError` if its own memory is short.
 
-        It may change `device` to a variant that needs less, or that stays within `host_bytes`.
+        It may change `device` to a variant that needs less of that.
         """
         return MemoryNeeds()
 

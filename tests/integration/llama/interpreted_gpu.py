@@ -7,9 +7,10 @@ import torch
 import triton.language as tl
 from triton.runtime import interpreter
 
-from roundledger.training.llama import gpu
+from roundledger.training.llama import gpu, placement
 from roundledger.training.llama.runtime import load_backend
-from roundledger.training.registry import build_initial_weights
+from roundledger.training.registry import build_initial_weights, load_program
+from roundledger.training.values import hash_value
 from tests.integration.llama.support import create_extreme_weights, create_program, execute_slot
 
 
@@ -33,7 +34,7 @@ def patch_interpreter():
     interpreter._convert_float, interpreter._patch_lang_tensor = convert_float, patch_index
 
 
-def main(capability, head_width, weights_kind=None):
+def main(capability, head_width, weights_kind="", variant=""):
     heads = {"head_width": int(head_width), "head_count": 0 if head_width == "64" else 2}
     program = create_program(
         {"width": 192, "mlp_width": 64, "vocabulary_size": 192, "local_steps": 1, **heads}
@@ -42,8 +43,16 @@ def main(capability, head_width, weights_kind=None):
     weights = create_extreme_weights(program, weights_kind) if weights_kind else weights
     expected = execute_slot(program, weights)
     patch_interpreter()
-    vars(load_backend("cpu")).update(gpu.create_functions("cpu", int(capability)))
-    assert execute_slot(program, weights) == expected
+    placement.SEGMENT_SIZE = 2**15
+    placement.HEAD_SLICE_TOKENS, placement.HEAD_SLICE_ENTRIES = 64, 128
+    device = placement.format_device("cpu", placement.Placement(variant))
+    vars(backend := load_backend(device)).update(gpu.create_functions("cpu", int(capability)))
+    assert execute_slot(load_program(program.recipe, device), weights) == expected
+    for size in (1024, 1088) if variant else ():
+        vector, hasher = torch.rand(size), backend.create_vector_hasher(size)
+        for segment in vector.split(512):
+            hasher.add_segment(segment)
+        assert hasher.compute_digest() == hash_value(vector.numpy())
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ import triton
 from triton.backends.compiler import GPUTarget
 
 from roundledger.training.llama import gpu, reference
+from roundledger.training.llama.fused import DeviceVector
 from roundledger.training.llama.gpu import primitives
 from roundledger.training.llama.model import create_state, run_step
 from tests.integration.llama.support import IRREGULAR_SETTINGS, WIDE_HEAD_SETTINGS, create_program
@@ -28,7 +29,13 @@ EXACT_OPCODE = re.compile(
 
 @pytest.mark.parametrize(
     "arguments",
-    [["86", "64"], ["90", "64"], ["86", "64", "all magnitudes"], ["86", "32"], ["90", "128"]],
+    [
+        ["86", "64"],
+        ["90", "64"],
+        ["86", "64", "all magnitudes"],
+        ["86", "32", "", "host-gradients"],
+        ["90", "128"],
+    ],
 )
 def test_interpreted_kernels_give_the_digests_of_the_cpu(arguments):
     command = [sys.executable, "-m", "tests.integration.llama.interpreted_gpu", *arguments]
@@ -74,7 +81,7 @@ def test_compiled_kernels_have_only_exact_opcodes(monkeypatch, capability, setti
     tokens = torch.empty((dimensions.token_count, 1), dtype=torch.int32, device="meta")
     run_step(backend, dimensions, 0, create_state(backend, dimensions, weights), tokens, tokens)
     with suppress(NotImplementedError):  # A meta tensor has no digest to copy out.
-        backend.hash_vector(weights)
+        DeviceVector(backend, weights)
     assert "hash_parents_kernel" in {kernel.name for kernel in kernels.values()}
     for kernel in kernels.values():
         assert list_inexact_opcodes(kernel) == [], kernel.name

@@ -11,7 +11,7 @@ from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.training.device_test import compute_test_digests, has_same_device_test
 from roundledger.training.llama.dimensions import Dimensions
-from roundledger.training.llama.memory import estimate_step_bytes
+from roundledger.training.llama.memory import estimate_cpu_needs
 from roundledger.training.program import format_gib
 from roundledger.training.registry import load_program
 
@@ -23,7 +23,7 @@ class SignedTest:
         self._program, self._inherited_digests = load_program(recipe), tuple[Digest, ...]()
         if predecessor and has_same_device_test(self._program, load_program(predecessor.recipe)):
             self._inherited_digests = predecessor.extensions.self_test_digests
-        step_bytes = estimate_step_bytes(Dimensions(**recipe.program.settings), is_cpu=True)
+        step_bytes = estimate_cpu_needs(Dimensions(**recipe.program.settings)).execution_bytes
         needed_bytes = step_bytes + WEIGHT_BYTES * recipe.parameter_count
         if not self._inherited_digests and needed_bytes > (limit := read_memory_limit_bytes()):
             raise ConfigurationError(

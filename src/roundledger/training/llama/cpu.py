@@ -8,12 +8,13 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.training.jit import jit
 from roundledger.training.llama.dimensions import BLOCK_SIZE
 from roundledger.training.llama.model import ADAM_EPSILON, BETA1, BETA2, AdamState, Quantized
 from roundledger.training.llama.reference import arithmetic, layers
 from roundledger.training.llama.reference.arithmetic import MIN_MAGNITUDE
-from roundledger.training.values import Value, hash_value
+from roundledger.training.values import Value, serialize_value
 
 CACHED_ELEMENTS = 2**16
 _MIN_MAGNITUDE_BITS = np.float32(MIN_MAGNITUDE).view(np.int32)
@@ -155,10 +156,23 @@ def _multiply_limbs(left: Tensor, right: Tensor) -> Tensor:
     return arithmetic.multiply_integers(left, right)
 
 
+class VectorHasher:
+    """`hash_value` of a vector of `size` elements, from its consecutive segments."""
+
+    def __init__(self, size: int) -> None:
+        self._hasher = create_hasher("object")
+
+    def add_segment(self, segment: Tensor) -> None:
+        self._hasher.update(serialize_value(segment.numpy()))
+
+    def compute_digest(self) -> Digest:
+        return self._hasher.digest()
+
+
 FUNCTIONS: dict[str, Any] = {
     "device": "cpu",
     "select_device": nullcontext,
-    "hash_vector": lambda vector: hash_value(vector.numpy()),
+    "create_vector_hasher": VectorHasher,
     "quantize_rows": partial(_quantize_matrix, is_transposed=False),
     "quantize_columns": partial(_quantize_matrix, is_transposed=True),
     "multiply_matrices": partial(arithmetic.multiply_matrices, multiply_limbs=_multiply_limbs),

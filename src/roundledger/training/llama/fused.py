@@ -6,15 +6,24 @@ import torch
 from torch import Tensor
 
 from roundledger.training.llama.dimensions import Dimensions
+from roundledger.training.llama.low_memory import run_sliced_step
 from roundledger.training.llama.model import AdamState, Backend, create_state, run_step
-from roundledger.training.llama.runtime import convert_to_array, convert_to_tensor, load_backend
+from roundledger.training.llama.runtime import (
+    convert_to_array,
+    convert_to_tensor,
+    load_backend,
+    run_elementwise,
+)
+from roundledger.training.llama.segments import SegmentedVector
 from roundledger.training.values import ResidentValue, Value
 
 
 class DeviceVector(ResidentValue):
     def __init__(self, backend: Backend, tensor: Tensor) -> None:
         self.tensor = tensor
-        self.digest = backend.hash_vector(tensor)
+        hasher = backend.create_vector_hasher(len(tensor))
+        hasher.add_segment(tensor)
+        self.digest = hasher.compute_digest()
 
     def load_array(self) -> Value:
         self.offload()
@@ -33,6 +42,15 @@ def _take_vector(backend: Backend, value: Value | DeviceVector) -> Tensor:
     return tensor.to(backend.device)
 
 
+def _take_segments(backend: Backend, value: Value | SegmentedVector) -> SegmentedVector:
+    """Return a vector that the caller may overwrite."""
+    if isinstance(value, SegmentedVector):
+        return value.take_segments()
+    vector = SegmentedVector(backend, len(value), is_on_host=backend.placement.offloads_moments)
+    vector.write_range(0, convert_to_tensor(value))
+    return vector
+
+
 def load_weights(backend: Backend, stripes: Sequence[Value]) -> Tensor:
     sizes = list(map(len, stripes))
     weights = torch.empty(sum(sizes), dtype=torch.float32, device=backend.device)
@@ -47,15 +65,21 @@ def compute_step(
     step_index: int,
     inputs: Sequence[Value],
     tokens: Sequence[Value],
-) -> list[DeviceVector]:
+) -> list[ResidentValue]:
     """Return the live part of the next `AdamState`, from the previous one or the base stripes."""
     backend = load_backend(device)
     with backend.select_device():
+        weights = _take_vector(backend, inputs[0]) if step_index else load_weights(backend, inputs)
+        stored_moments = inputs[1:] if step_index else ()
+        columns = [convert_to_tensor(column).to(backend.device) for column in tokens]
+        if backend.placement:
+            moments = [_take_segments(backend, value) for value in stored_moments]
+            moments = run_sliced_step(backend, dimensions, step_index, weights, moments, columns)
+            return [DeviceVector(backend, weights), *moments]
         if step_index:
-            state = AdamState(*(_take_vector(backend, value) for value in inputs))
+            state = AdamState(weights, *(_take_vector(backend, value) for value in stored_moments))
         else:
-            state = create_state(backend, dimensions, load_weights(backend, inputs))
-        columns = (convert_to_tensor(column).to(backend.device) for column in tokens)
+            state = create_state(backend, dimensions, weights)
         state = run_step(backend, dimensions, step_index, state, *columns)
         is_last = step_index == dimensions.local_steps - 1
         return [DeviceVector(backend, vector) for vector in (state[:1] if is_last else state)]
@@ -67,6 +91,5 @@ def compute_update(
     """Return the unencoded update of the stripe `base`, which begins at parameter `start`."""
     backend = load_backend(device)
     weights = trained.tensor if isinstance(trained, DeviceVector) else convert_to_tensor(trained)
-    tensors = weights[start : start + len(base)], convert_to_tensor(base)
-    update = backend.compute_update(*(tensor.to(backend.device) for tensor in tensors), scale)
-    return convert_to_array(update)
+    arguments = weights[start : start + len(base)], convert_to_tensor(base), scale
+    return run_elementwise(backend, "compute_update", arguments)

@@ -1,7 +1,15 @@
 """The memory of one execution, counted from the shapes of its tensors."""
 
+import math
+
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.llama.dimensions import Dimensions
+from roundledger.training.llama.placement import (
+    HEAD_SLICE_ENTRIES,
+    HEAD_SLICE_TOKENS,
+    SEGMENT_SIZE,
+    Placement,
+)
 from roundledger.training.program import MemoryNeeds, format_gib
 
 # The main memory of PyTorch, and of its CUDA build with Triton.
@@ -10,41 +18,82 @@ CPU_LIBRARY_BYTES, GPU_LIBRARY_BYTES = 256 * 1024**2, 2 * 1024**3
 FRAGMENTATION_FACTOR = 1.08
 
 
-def estimate_needs(dimensions: Dimensions, free_device_bytes: int | None) -> MemoryNeeds:
-    """`free_device_bytes` is None for the CPU."""
-    vector_bytes = 4 * dimensions.parameter_count
-    step_bytes = estimate_step_bytes(dimensions, is_cpu=free_device_bytes is None)
-    # A dispute keeps the step's first state, and every value of the step in main memory.
-    needs = MemoryNeeds(
-        CPU_LIBRARY_BYTES + step_bytes, 3 * vector_bytes, step_bytes + 3 * vector_bytes
-    )
-    if free_device_bytes is None:
-        return needs
-    device_bytes = round(FRAGMENTATION_FACTOR * step_bytes)
-    if device_bytes > free_device_bytes:
-        raise ConfigurationError(
-            f"this run needs {format_gib(device_bytes)} of GPU memory, but only "
-            f"{format_gib(free_device_bytes)} are free; close other programs, or pass --device cpu"
-        )
-    return needs._replace(
-        execution_bytes=GPU_LIBRARY_BYTES, max_execution_count=free_device_bytes // device_bytes
-    )
-
-
-def estimate_step_bytes(dimensions: Dimensions, *, is_cpu: bool) -> int:
-    """Return the peak of a step's live tensors, which is at the head or after the last gradient."""
-    vector_bytes = 4 * dimensions.parameter_count
-    head_size = dimensions.vocabulary_size * dimensions.width
+def estimate_cpu_needs(dimensions: Dimensions) -> MemoryNeeds:
     # The CPU backend holds each product in int32 and in float32.
-    logit_bytes = (10 if is_cpu else 4) * dimensions.vocabulary_size
-    token_bytes = dimensions.layer_count * _count_saved_bytes(dimensions) + logit_bytes
-    return max(
-        3 * vector_bytes + 6 * head_size + dimensions.token_count * token_bytes,
-        4 * vector_bytes + 4 * head_size + dimensions.token_count * _count_saved_bytes(dimensions),
+    step_bytes = _estimate_resident_bytes(dimensions, bytes_per_logit=10)
+    state_bytes = 12 * dimensions.parameter_count
+    # A dispute keeps the step's first state, and every value of the step in main memory.
+    return MemoryNeeds(CPU_LIBRARY_BYTES + step_bytes, state_bytes, step_bytes + state_bytes)
+
+
+def select_placement(
+    dimensions: Dimensions, requested: Placement, free_bytes: int
+) -> tuple[Placement, MemoryNeeds]:
+    """Return `requested`, or else the fastest variant that fits `free_bytes` of a GPU."""
+    for placement in [requested] if requested else Placement:
+        device_bytes = round(FRAGMENTATION_FACTOR * estimate_gpu_bytes(dimensions, placement))
+        if device_bytes <= free_bytes:
+            return placement, estimate_cpu_needs(dimensions)._replace(
+                execution_bytes=GPU_LIBRARY_BYTES + _estimate_pinned_bytes(dimensions, placement),
+                max_execution_count=free_bytes // device_bytes,
+            )
+    raise ConfigurationError(
+        f"this run needs {format_gib(device_bytes)} of GPU memory, but only "
+        f"{format_gib(free_bytes)} are free; close other programs, or pass --device cpu"
     )
+
+
+def estimate_gpu_bytes(dimensions: Dimensions, placement: Placement) -> int:
+    """Return the peak of a step's live tensors."""
+    if not placement:
+        return _estimate_resident_bytes(dimensions, bytes_per_logit=4)
+    width, token_count = dimensions.width, dimensions.token_count
+    entry_count, vector_bytes = dimensions.vocabulary_size, 4 * dimensions.parameter_count
+    largest_size = max(
+        math.prod(matrix.shape) for name, matrix in dimensions.matrices.items() if "." in name
+    )
+    slice_bytes = max(
+        4 * HEAD_SLICE_TOKENS * entry_count, HEAD_SLICE_ENTRIES * (2 * token_count + 4 * width)
+    )
+    head_bytes = entry_count * (2 * token_count + width) + slice_bytes + 12 * token_count * width
+    layer_bytes = 4 * largest_size + token_count * _count_working_bytes(dimensions)
+    embedding_bytes = (4 * entry_count + 48 * token_count) * width
+    # A hash tree's leaves have a 32nd of the vector's size, and the next level half of that.
+    adam_bytes = 5 * vector_bytes // 64 + 6 * 4 * SEGMENT_SIZE
+    kept_bytes = 4 * vector_bytes + _count_input_bytes(dimensions)
+    kept_bytes -= _estimate_pinned_bytes(dimensions, placement)
+    return kept_bytes + max(head_bytes, layer_bytes, embedding_bytes, adam_bytes)
+
+
+def _estimate_resident_bytes(dimensions: Dimensions, bytes_per_logit: int) -> int:
+    """The peak is at the head, or after the last gradient."""
+    vector_bytes, token_count = 4 * dimensions.parameter_count, dimensions.token_count
+    head_size = dimensions.vocabulary_size * dimensions.width
+    token_bytes = dimensions.layer_count * _count_saved_bytes(dimensions)
+    token_bytes += bytes_per_logit * dimensions.vocabulary_size
+    return max(
+        3 * vector_bytes + 6 * head_size + token_count * token_bytes,
+        4 * vector_bytes + 4 * head_size + token_count * _count_working_bytes(dimensions),
+    )
+
+
+def _estimate_pinned_bytes(dimensions: Dimensions, placement: Placement) -> int:
+    vector_bytes = 4 * dimensions.parameter_count
+    gradient_bytes = vector_bytes + _count_input_bytes(dimensions)
+    moment_bytes = 2 * vector_bytes * placement.offloads_moments
+    return moment_bytes + gradient_bytes * placement.offloads_gradients
+
+
+def _count_input_bytes(dimensions: Dimensions) -> int:
+    return 6 * dimensions.width * dimensions.layer_count * dimensions.token_count
 
 
 def _count_saved_bytes(dimensions: Dimensions) -> int:
     """Return what one layer keeps of one token for the backward pass."""
     attention_bytes = 7 * dimensions.query_width + 4 * dimensions.kv_width
     return 10 * dimensions.width + 5 * dimensions.mlp_width + attention_bytes
+
+
+def _count_working_bytes(dimensions: Dimensions) -> int:
+    """Return the peak for one token in the backward pass of one layer."""
+    return _count_saved_bytes(dimensions) + 16 * dimensions.width + 6 * dimensions.mlp_width

@@ -17,8 +17,9 @@ from roundledger.training.llama.builder import build_matrix_type, require_module
 from roundledger.training.llama.calls import Symbol
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
-from roundledger.training.llama.memory import estimate_needs
+from roundledger.training.llama.memory import estimate_cpu_needs, select_placement
 from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
+from roundledger.training.llama.placement import format_device, parse_device
 from roundledger.training.llama.tracer import Tracer
 from roundledger.training.llama.windows import (
     parse_windows,
@@ -69,13 +70,20 @@ class LlamaProgram(Program):
         require_modules("torch")
         from roundledger.training.llama.runtime import load_backend
 
-        return str(load_backend(name).device)
+        backend = load_backend(name)
+        return format_device(backend.device, backend.placement)
 
-    def fit_memory(self, host_bytes: int) -> MemoryNeeds:
+    def fit_memory(self) -> MemoryNeeds:
         require_modules("torch")
         from roundledger.training.llama.runtime import read_free_bytes
 
-        return estimate_needs(self.dimensions, read_free_bytes(self.device))
+        name, placement = parse_device(self.device)
+        free_bytes = read_free_bytes(name)
+        if free_bytes is None:
+            return estimate_cpu_needs(self.dimensions)
+        placement, needs = select_placement(self.dimensions, placement, free_bytes)
+        self.device = format_device(name, placement)
+        return needs
 
     def run_self_test(self) -> None:
         require_modules("torch")

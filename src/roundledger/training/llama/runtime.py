@@ -16,10 +16,14 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.training.llama import reference
 from roundledger.training.llama.calls import Call, Symbol, iterate_leaves
 from roundledger.training.llama.model import Backend, Quantized
+from roundledger.training.llama.placement import parse_device
+from roundledger.training.llama.segments import iterate_segments
 from roundledger.training.values import Value
 
 # Older GPUs lack int8 matrix instructions that Triton can use.
 MIN_CAPABILITY = 80
+# These take whole parameter vectors, which a small GPU cannot hold.
+_ELEMENTWISE_NAMES = ("convert_weights", "update_means", "update_variances", "update_weights")
 
 
 def _get_capability(gpu_index: int) -> int:
@@ -29,7 +33,11 @@ def _get_capability(gpu_index: int) -> int:
 
 @cache
 def load_backend(device: str) -> Backend:
-    """Return the functions for `device`: cpu, cuda, cuda:INDEX, or auto for the best present."""
+    """Return the functions for `device`: cpu, cuda, cuda:INDEX, or auto for the best present.
+
+    A slash and a `Placement` may follow.
+    """
+    device, placement = parse_device(device)
     if not re.fullmatch(r"auto|cpu|cuda(:[0-9]+)?", device):
         raise ConfigurationError(f"device={device!r} is not auto, cpu, cuda or cuda:INDEX")
     has_cuda = device != "cpu" and torch.version.cuda and find_spec("triton")
@@ -54,7 +62,7 @@ def load_backend(device: str) -> Backend:
             f"device={device!r} needs an NVIDIA GPU of compute capability {MIN_CAPABILITY / 10} "
             "or above, a CUDA build of PyTorch, and Triton"
         )
-    return SimpleNamespace(**{**reference.FUNCTIONS, **functions})
+    return SimpleNamespace(**{**reference.FUNCTIONS, **functions}, placement=placement)
 
 
 def read_free_bytes(device: str) -> int | None:
@@ -91,8 +99,28 @@ def _apply_function(
     return convert_to_array(list(iterate_leaves(results))[output_index])
 
 
+def run_elementwise(backend: Backend, function_name: str, arguments: Sequence[Any]) -> Value:
+    """Apply a function to one segment of its vectors at a time. The first argument is a vector."""
+    size, function, output = len(arguments[0]), getattr(backend, function_name), None
+    for bounds in iterate_segments(size):
+        parts = (
+            (item[bounds] if len(item) == size else item).to(backend.device)
+            if isinstance(item, Tensor)
+            else item
+            for item in arguments
+        )
+        result = function(*parts)
+        output = torch.empty(size, dtype=result.dtype) if output is None else output
+        output[bounds] = result
+    return convert_to_array(output)
+
+
 def run_call(device: str, call: Call, inputs: Sequence[Value], output_index: int) -> Value:
-    backend = load_backend(device)
+    # A constant can be a whole vector too, and is the same on every device.
+    backend = load_backend("cpu" if call.function_name == "create_constant" else device)
+    if call.function_name in _ELEMENTWISE_NAMES:
+        arguments = _bind_arguments(call.arguments, map(convert_to_tensor, inputs))
+        return run_elementwise(backend, call.function_name, list(arguments))
     with backend.select_device():
         tensors = (convert_to_tensor(value).to(backend.device) for value in inputs)
         return _apply_function(getattr(backend, call.function_name), call, tensors, output_index)

@@ -19,12 +19,13 @@ def create_functions(device: str, capability: int) -> dict[str, Any]:
         return [table.to(device) for table in build_rope_tables(rope, positions)]
 
     configs = linear.HOPPER_CONFIGS if capability == 90 else linear.PORTABLE_CONFIGS
-    modules = (attention, hashing, heads, layers, linear, parameters)
+    modules = (attention, heads, layers, linear, parameters)
     return {
         **{function.__name__: function for module in modules for function in module.FUNCTIONS},
         "device": device,
         "select_device": partial(torch.cuda.device, device if device != "cpu" else -1),
         "create_constant": partial(create_constant, device=device),
+        "create_vector_hasher": partial(hashing.VectorHasher, device=device),
         "build_rope_tables": load_rope_tables,
         "multiply_matrices": partial(linear.multiply_matrices, configs=configs),
     }

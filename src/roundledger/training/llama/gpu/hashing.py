@@ -100,10 +100,11 @@ def store_nodes(output, nodes, chaining_value, mask):
     tl.store(output + offsets, stack_columns(chaining_value, 3), mask[:, None])
 
 
-@triton.jit
+@triton.jit(do_not_specialize=["message_bytes", "first_leaf"])
 def hash_leaves_kernel(
-    data, prefix, output, word_count: tl.int64, message_bytes: tl.int64, THREADS: tl.constexpr
-):
+    data, prefix, output, word_count: tl.int64, message_bytes: tl.int64, first_leaf: tl.int64,
+    THREADS: tl.constexpr,
+):  # fmt: skip
     leaves = get_program_index(0) * THREADS + tl.arange(0, THREADS)
     leaf_bytes = tl.minimum(message_bytes - leaves * 1024, 1024).to(tl.int32)
     chaining_value = create_chaining_value(THREADS)
@@ -118,7 +119,9 @@ def hash_leaves_kernel(
             words += (aligned[word - 1] >> (32 - PREFIX_BITS) | aligned[word] << PREFIX_BITS,)
         flags = tl.where(block == 0, CHUNK_START, 0) + tl.where(remaining_bytes <= 64, CHUNK_END, 0)
         byte_count = tl.minimum(remaining_bytes, 64)
-        chaining_value = compress_block(chaining_value, words, leaves, byte_count, flags)
+        chaining_value = compress_block(
+            chaining_value, words, first_leaf + leaves, byte_count, flags
+        )
         preceding = aligned[16:]
     store_nodes(output, leaves, chaining_value, leaf_bytes > 0)
 
@@ -144,17 +147,36 @@ def load_prefix(device):
     return torch.frombuffer(prefix, dtype=torch.uint32).to(device)
 
 
-def hash_vector(vector):
-    """`vector` has more than 1 KiB, in a multiple of 16 bytes."""
-    data, message_bytes = vector.view(torch.uint32), len(OBJECT_PREFIX) + vector.nbytes
-    nodes = data.new_empty((cdiv(message_bytes, LEAF_BYTES), 8))
-    arguments = data, load_prefix(data.device), nodes, len(data), message_bytes, THREAD_COUNT
-    launch_kernel(hash_leaves_kernel, (cdiv(len(nodes), THREAD_COUNT),), *arguments)
-    while len(nodes) > 1:
-        children, nodes = nodes, data.new_empty((cdiv(len(nodes), 2), 8))
-        arguments = children, nodes, len(children), THREAD_COUNT
-        launch_kernel(hash_parents_kernel, (cdiv(len(nodes), THREAD_COUNT),), *arguments)
-    return nodes.cpu().numpy().tobytes()
+class VectorHasher:
+    """`hash_value` of a vector of over 1 KiB. Each segment but the last has whole KiB.
 
+    The prefix shifts the leaves, so a leaf starts with the end of the previous segment.
+    """
 
-FUNCTIONS = (hash_vector,)
+    def __init__(self, size, device):
+        self._remaining_size, self._leaf_count = size, 0
+        leaf_count = cdiv(len(OBJECT_PREFIX) + 4 * size, LEAF_BYTES)
+        self._leaves = torch.empty((leaf_count, 8), dtype=torch.uint32, device=device)
+        self._preceding = load_prefix(self._leaves.device)
+
+    def add_segment(self, segment):
+        """`segment` has a multiple of 32 bytes."""
+        self._remaining_size -= len(segment)
+        message_bytes = segment.nbytes + (0 if self._remaining_size else len(OBJECT_PREFIX))
+        leaf_count = cdiv(message_bytes, LEAF_BYTES)
+        launch_kernel(
+            hash_leaves_kernel,
+            (cdiv(leaf_count, THREAD_COUNT),),
+            *(segment.view(torch.uint32), self._preceding, self._leaves[self._leaf_count :]),
+            *(len(segment), message_bytes, self._leaf_count, THREAD_COUNT),
+        )
+        self._leaf_count += leaf_count
+        self._preceding = segment[-8:].clone().view(torch.uint32)
+
+    def compute_digest(self):
+        nodes = self._leaves
+        while len(nodes) > 1:
+            children, nodes = nodes, nodes.new_empty((cdiv(len(nodes), 2), 8))
+            arguments = children, nodes, len(children), THREAD_COUNT
+            launch_kernel(hash_parents_kernel, (cdiv(len(nodes), THREAD_COUNT),), *arguments)
+        return nodes.cpu().numpy().tobytes()

@@ -1,0 +1,44 @@
+"""The variants of a step. All give the same bytes, and the later ones need less device memory."""
+
+from enum import StrEnum
+
+from roundledger.protocol.errors import ConfigurationError
+
+# Adam and the hashes work on this many parameters at a time. PyTorch rounds each pinned allocation
+# up to a power of two.
+SEGMENT_SIZE = 2**23
+# The head's products cover this many tokens, or this many entries of the vocabulary, at a time.
+HEAD_SLICE_TOKENS, HEAD_SLICE_ENTRIES = 512, 8192
+
+
+class Placement(StrEnum):
+    """The part of a device's name after the slash. See journal/low-memory-step.md."""
+
+    RESIDENT = ""
+    # From here on, the backward pass computes each layer's activations again.
+    RECOMPUTE = "recompute"
+    HOST_MOMENTS = "host-moments"
+    # The gradients and the layers' inputs are in main memory too.
+    HOST_GRADIENTS = "host-gradients"
+
+    @property
+    def offloads_moments(self) -> bool:
+        return self in (Placement.HOST_MOMENTS, Placement.HOST_GRADIENTS)
+
+    @property
+    def offloads_gradients(self) -> bool:
+        return self is Placement.HOST_GRADIENTS
+
+
+def parse_device(device: str) -> tuple[str, Placement]:
+    name, _, suffix = device.partition("/")
+    if suffix not in list(Placement):
+        raise ConfigurationError(
+            f"device={device!r} must not end in /{suffix}, only in "
+            f"{', '.join(f'/{item}' for item in Placement if item)}"
+        )
+    return name, Placement(suffix)
+
+
+def format_device(name: str, placement: Placement) -> str:
+    return f"{name}/{placement}" if placement else name
