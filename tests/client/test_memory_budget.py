@@ -15,7 +15,7 @@ from roundledger.training.execution import Progress
 from roundledger.training.program import MemoryNeeds
 
 GIB = 2**30
-NEEDS = MemoryNeeds(6 * GIB, 3 * GIB, 9 * GIB, max_execution_count=3)
+NEEDS = MemoryNeeds(6 * GIB, 3 * GIB, 9 * GIB, max_execution_count=3, self_test_bytes=8 * GIB)
 
 
 def plan_for_limit(monkeypatch, limit_gib, cache_bytes=None):

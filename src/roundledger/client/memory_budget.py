@@ -31,10 +31,12 @@ def plan_memory(program: Program, thread_count: int, cache_bytes: int | None) ->
     weights_bytes = MIN_VERSION_COUNT * WEIGHT_BYTES * program.parameter_count
     fixed_bytes = PROCESS_BYTES + max(weights_bytes, cache_bytes or 0)
     needs = program.fit_memory()
-    if (spare_bytes := limit_bytes - fixed_bytes - needs.execution_bytes) < 0:
+    spare_bytes = limit_bytes - fixed_bytes - needs.execution_bytes
+    needed_bytes = max(limit_bytes - spare_bytes, PROCESS_BYTES + needs.self_test_bytes)
+    if needed_bytes > limit_bytes:
         advice = "; lower --cache-mib" if (cache_bytes or 0) > weights_bytes else ""
         raise ConfigurationError(
-            f"this run needs {format_gib(limit_bytes - spare_bytes)} of main memory with device "
+            f"this run needs {format_gib(needed_bytes)} of main memory with device "
             f"{program.device!r}, but this machine or its container has {format_gib(limit_bytes)}"
             f"{advice}"
         )

@@ -65,6 +65,8 @@ class MemoryNeeds(NamedTuple):
     dispute_bytes: int = 0
     # How many executions the device's own memory holds.
     max_execution_count: int = sys.maxsize
+    # It runs before the weights are downloaded, and can use their memory.
+    self_test_bytes: int = 0
 
 
 def format_gib(byte_count: int) -> str:

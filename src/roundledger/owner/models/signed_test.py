@@ -15,6 +15,9 @@ from roundledger.training.llama.memory import estimate_cpu_needs
 from roundledger.training.program import format_gib
 from roundledger.training.registry import load_program
 
+# In parameters times tokens. OpenMP's idle threads spin, so a small model gets only one.
+WORK_PER_THREAD, MAX_THREAD_COUNT = 2**36, 8
+
 
 class SignedTest:
     """Its constructor refuses a machine that is too small, before the data is tokenized."""
@@ -23,7 +26,10 @@ class SignedTest:
         self._program, self._inherited_digests = load_program(recipe), tuple[Digest, ...]()
         if predecessor and has_same_device_test(self._program, load_program(predecessor.recipe)):
             self._inherited_digests = predecessor.extensions.self_test_digests
-        step_bytes = estimate_cpu_needs(Dimensions(**recipe.program.settings)).execution_bytes
+        dimensions = Dimensions(**recipe.program.settings)
+        useful_count = 1 + dimensions.parameter_count * dimensions.token_count // WORK_PER_THREAD
+        self._thread_count = min(useful_count, MAX_THREAD_COUNT, count_usable_cores())
+        step_bytes = estimate_cpu_needs(dimensions).execution_bytes
         needed_bytes = step_bytes + WEIGHT_BYTES * recipe.parameter_count
         if not self._inherited_digests and needed_bytes > (limit := read_memory_limit_bytes()):
             raise ConfigurationError(
@@ -38,7 +44,7 @@ class SignedTest:
             return self._inherited_digests
         results, thread_count = [], torch.get_num_threads()
         try:
-            torch.set_num_threads(count_usable_cores())
+            torch.set_num_threads(self._thread_count)
             for number in (1, 2):
                 report_note(f"Computing the self-test's steps on the CPU ({number} of 2).")
                 results.append(compute_test_digests(self._program))

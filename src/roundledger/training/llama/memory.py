@@ -1,6 +1,7 @@
 """The memory of one execution, counted from the shapes of its tensors."""
 
 import math
+from dataclasses import replace
 
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.llama.dimensions import Dimensions
@@ -36,6 +37,7 @@ def select_placement(
             return placement, estimate_cpu_needs(dimensions)._replace(
                 execution_bytes=GPU_LIBRARY_BYTES + _estimate_pinned_bytes(dimensions, placement),
                 max_execution_count=free_bytes // device_bytes,
+                self_test_bytes=GPU_LIBRARY_BYTES + _estimate_layer_test_bytes(dimensions),
             )
     raise ConfigurationError(
         f"this run needs {format_gib(device_bytes)} of GPU memory, but only "
@@ -75,6 +77,12 @@ def _estimate_resident_bytes(dimensions: Dimensions, bytes_per_logit: int) -> in
         3 * vector_bytes + 6 * head_size + token_count * token_bytes,
         4 * vector_bytes + 4 * head_size + token_count * _count_working_bytes(dimensions),
     )
+
+
+def _estimate_layer_test_bytes(dimensions: Dimensions) -> int:
+    """It holds up to eight vectors of a model with one layer, and the logits, in main memory."""
+    vector_bytes = 4 * replace(dimensions, layer_count=1).parameter_count
+    return 8 * vector_bytes + 4 * dimensions.vocabulary_size * dimensions.token_count
 
 
 def _estimate_pinned_bytes(dimensions: Dimensions, placement: Placement) -> int:
