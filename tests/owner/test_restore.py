@@ -6,16 +6,21 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
+from roundledger.protocol.certificates import CertificateEvidence, Cosignature
 from roundledger.protocol.closing import ClosingReason, verify_closing
+from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import ExcludeData, Pause
 from roundledger.protocol.takedowns import ChunkRange
+from roundledger.server.config import NodeDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
 from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.proof_files import read_proof_file, write_proof_file
 from tests.support.commands import (
     list_orders,
     list_reader_options,
@@ -71,6 +76,7 @@ def lost_files(tmp_path_factory):
         url, *key = list_reader_options(path)
         run_json("fetch", url, *key, "--round", last_round, "--output", root / "checkpoint")
         run_json("export", root / "export", "--url", url, *key, "--round", last_round)
+    shutil.copytree(path / "nodes/replica-0/keys", root / "replica/keys")
     shutil.rmtree(path / "nodes")
     return root, backup_round, last_round
 
@@ -158,6 +164,38 @@ def test_damaged_source_is_skipped_or_named(lost):
     result = run_command("restore", lost.backup, lost.new)
     assert result.returncode == 1 and "no source has the weights" in result.stderr
     assert not (lost.new / "manifest.bin").exists()
+
+
+def write_forged_certificate(path, certificate, key, **fields):
+    finalization = replace(certificate.finalization, **fields)
+    run_id = compute_run_id(certificate.manifest.body)
+    cosignatures = (Cosignature(0, key.sign(run_id, finalization).signature),)
+    forged = replace(certificate, finalization=finalization, cosignatures=cosignatures)
+    write_proof_file(path, CertificateEvidence(forged))
+
+
+def test_sources_of_two_histories_are_a_fork(lost):
+    (key,) = NodeDirectory(lost.root / "replica").read_replica_keys()
+    certificate = read_proof_file(lost.checkpoint / "certificate.proof").certificate
+    write_forged_certificate(lost.root / "forged", certificate, key, round_number=1)
+    result = run_command("restore", lost.backup, lost.new, "--from", lost.root / "forged")
+    assert result.returncode == 4 and "two checkpoints of the final round 1" in result.stderr
+
+
+def test_certificate_of_replaced_keys_closes_no_run(tmp_path):
+    path, backup = tmp_path / "run", tmp_path / "backup"
+    replica = create_synthetic_run(path).directory.get_node_directory("replica-0")
+    (old_key,) = replica.read_replica_keys()
+    run_json("amend", "keys", path, "replica-0", "--output", tmp_path / "keys.order")
+    with start_cluster(path), start_volunteer(path, "host"):
+        run_json("submit", path, tmp_path / "keys.order")
+        wait_for_status(path, lambda status: status["final_round"])
+        run_json("backup", path, backup)
+    certificate = read_proof_file(backup / "history/certificate.proof").certificate
+    write_forged_certificate(tmp_path / "forged", certificate, old_key, round_number=999, orders=())
+    result = run_command("restore", backup, tmp_path / "new", "--from", tmp_path / "forged")
+    assert result.returncode == 4 and "replaced replica keys" in result.stderr
+    run_json("restore", backup, tmp_path / "new")
 
 
 def test_files_of_another_run_are_refused(lost, tmp_path):
