@@ -5,6 +5,9 @@ from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
 
 from roundledger.training.dataset import load_default_text
 
+# As in every process of the product. Idle OpenMP threads spin, which starves the other workers.
+torch.set_num_threads(1)
+
 
 @pytest.fixture(scope="session")
 def model_path(tmp_path_factory):

@@ -12,6 +12,7 @@ import torch
 import triton
 from triton.backends.compiler import GPUTarget
 
+from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT
 from roundledger.training.llama import gpu, reference
 from roundledger.training.llama.fused import DeviceVector
 from roundledger.training.llama.gpu import primitives
@@ -39,7 +40,8 @@ EXACT_OPCODE = re.compile(
 )
 def test_interpreted_kernels_give_the_digests_of_the_cpu(arguments):
     command = [sys.executable, "-m", "tests.integration.llama.interpreted_gpu", *arguments]
-    subprocess.run(command, env=os.environ | {"TRITON_INTERPRET": "1"}, check=True)
+    environment = os.environ | SINGLE_THREAD_ENVIRONMENT | {"TRITON_INTERPRET": "1"}
+    subprocess.run(command, env=environment, check=True)
 
 
 def intercept_launches(monkeypatch, capability):
