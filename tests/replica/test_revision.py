@@ -108,3 +108,22 @@ async def test_unreadable_round_does_not_block_the_rechecks_of_others():
     assert [item.header for item in request.command.rechecks] == [headers[3]]
     for task in tasks:
         task.cancel()
+
+
+@run_simulated
+async def test_conviction_rescans_only_the_rounds_since_its_key_enrolled():
+    replica = ScriptedReplica(host_count=1, auditor_count=1)
+    replica.finalize_rounds(3)
+    for index in (0, 1000):
+        replica.convict_participant(index)
+    task = asyncio.create_task(replica.voided_passes.run())
+    await replica.voided_passes.wait_until_current()
+    replica.enroll(1)
+    replica.loaded_rounds.clear()
+
+    replica.convict_participant(1)
+    await replica.voided_passes.wait_until_current()
+
+    assert replica.loaded_rounds == []
+    assert all(map(replica.voided_passes.list_contributions, (1, 2, 3)))
+    task.cancel()

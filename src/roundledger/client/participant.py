@@ -211,6 +211,7 @@ class Participant:
         )
         if self._enrollment.invite.body.fixed_index is None:
             self._context.participant_index = reply.participant_index
+            self._context.session.set_affinity(reply.participant_index)
 
     async def _perform_duties(self) -> Departure:
         await self._enroll_key()

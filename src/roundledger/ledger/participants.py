@@ -77,6 +77,7 @@ def enroll_participant(state: LedgerState, enrollment: Enrollment) -> Participan
         invite.is_host,
         invite.is_auditor,
         audits,
+        first_round=state.final_round + 1,
         invite_id=invite.invite_id,
         has_fixed_index=invite.fixed_index is not None,
     )

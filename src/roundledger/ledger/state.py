@@ -71,6 +71,8 @@ class Participant(Struct, array_like=True, gc=False):
     is_auditor: bool
     audits: ParticipantAudits
     credited_round_count: int = 0
+    # No earlier round holds its work or its passes.
+    first_round: int = 1
     invite_id: InviteId | None = None
     # Its invite named its index, so a parent run may have had it.
     has_fixed_index: bool = True

@@ -186,7 +186,7 @@ class Judge:
             operation = program.graph.get_operation(
                 proof.claim.body.step_index, proof.operation_index
             )
-            if run.manifest.format_version > 1 and program.graph.exposes_data(operation):
+            if run.manifest.rules.allows_takedowns and program.graph.exposes_data(operation):
                 # The owner may have to erase that data, and nothing leaves the ledger.
                 raise VerificationError(f"the proof about {operation.name!r} holds training data")
             await self._confirmer.verify_proof(program, proof, public_keys[proof.party_index])

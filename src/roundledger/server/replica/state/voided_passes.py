@@ -1,6 +1,7 @@
 """Finds the final contributions whose passes no longer stand, after a conviction."""
 
-from typing import NoReturn
+from collections import Counter
+from typing import NamedTuple, NoReturn
 
 from roundledger.concurrency import retry_until_success
 from roundledger.ledger.audits.hooks import list_liable_auditors
@@ -20,8 +21,18 @@ from roundledger.server.replica.state.history import RETRY_DELAY_MS, HistoryStor
 from roundledger.server.waiting import ChangeNotifier
 
 
+class _Cause(NamedTuple):
+    """It changes whenever a further pass of this key, or of its work, may have become void."""
+
+    participant_index: int
+    first_round: int
+    conviction_count: int
+    disproved_count: int
+    counts_disproved_passes: bool
+
+
 class VoidedPasses:
-    """A conviction costs one scan of the stored rounds, in the background."""
+    """A conviction costs one scan, in the background, of the rounds since its key enrolled."""
 
     def __init__(self, applier: Applier, history: HistoryStore) -> None:
         self._applier = applier
@@ -29,19 +40,21 @@ class VoidedPasses:
         self._history = history
         # By round number. A later re-execution can restore any of them.
         self._candidates: dict[RoundNumber, list[FinalContribution]] = {}
-        self._scanned_causes: tuple[int, ...] = ()
+        self._scanned_causes: frozenset[_Cause] = frozenset()
         self._scans = ChangeNotifier()
         self._partial_scan: dict[RoundNumber, list[FinalContribution]] = {}
-        self._partial_causes: tuple[int, ...] = ()
+        self._partial_causes: frozenset[_Cause] = frozenset()
         self._round_scans: SingleFlight[RoundNumber, None] = SingleFlight()
 
     async def run(self) -> NoReturn:
         while True:
             await self._applier.changes.wait_until(lambda: not self.is_current(), None)
             causes = self._list_causes()
-            self._candidates = {
+            first_round = min(cause.first_round for cause in causes ^ self._scanned_causes)
+            kept = {key: items for key, items in self._candidates.items() if key < first_round}
+            self._candidates = kept | {
                 number: voided
-                for number in map(RoundNumber, range(1, self._state.final_round + 1))
+                for number in map(RoundNumber, range(first_round, self._state.final_round + 1))
                 if (voided := await self._scan_round_with_retries(number))
             }
             self._scanned_causes, self._partial_scan = causes, {}
@@ -76,7 +89,7 @@ class VoidedPasses:
 
     def group_by_round(self) -> dict[RoundNumber, list[FinalContribution]]:
         return self._applier.memoize(
-            ("voided_passes", *self._scanned_causes),
+            ("voided_passes", self._scanned_causes),
             lambda: {number: self.list_contributions(number) for number in self._candidates},
         )
 
@@ -126,12 +139,21 @@ class VoidedPasses:
     def is_current(self) -> bool:
         return self._scanned_causes == self._list_causes()
 
-    def _list_causes(self) -> tuple[int, ...]:
-        """Return a value that changes whenever a further pass may have become void."""
-        if not (convictions := list_voiding_convictions(self._state)):
-            return ()
-        disproved = self._state.audits.disproved_passes.values()
-        return self._state.revision, sum(map(len, disproved)), *convictions
+    def _list_causes(self) -> frozenset[_Cause]:
+        return self._applier.memoize("voiding_causes", self._derive_causes)
+
+    def _derive_causes(self) -> frozenset[_Cause]:
+        state = self._state
+        return frozenset(
+            _Cause(
+                index,
+                state.participants[index].first_round,
+                count,
+                len(state.audits.disproved_passes.get(index, ())),
+                state.rules.counts_disproved_passes,
+            )
+            for index, count in Counter(list_voiding_convictions(state)).items()
+        )
 
     async def _scan_round_with_retries(self, round_number: RoundNumber) -> list[FinalContribution]:
         return await retry_until_success(
