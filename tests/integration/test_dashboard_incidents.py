@@ -133,6 +133,22 @@ async def check_unaudited_work_of_convicted_keys(page, url, test_run):
     await page.unroute_all(behavior="ignoreErrors")
 
 
+async def check_verdicts_of_related_runs(page, url, test_run):
+    def add_verdicts(reply):
+        reply["convictions"][0]["offence"] = "related_run"
+        reply["ancestors"] = [{"run_id": "ab" * 32, "advisories": [{"slot": {"round_number": 40}}]}]
+
+    await edit_replies(page, "**/v1/incidents*", add_verdicts)
+    await page.goto(f"{url}/#/")
+    await expect(get_section(page, "Latest checkpoint")).to_contain_text("fetch refuses it")
+    await expect(get_section(page, "Recent convictions")).to_contain_text("earlier or later run")
+    await page.goto(f"{url}/#/rounds/2")
+    await expect(get_section(page, "Summary")).to_be_visible()
+    await expect(get_section(page, "Earlier runs")).to_contain_text("a proved fake in round 40")
+    await expect(get_section(page, "Offences in this round")).to_have_count(0)
+    await page.unroute_all(behavior="ignoreErrors")
+
+
 async def check_time_of_a_restored_view(page, url, test_run):
     await page.clock.set_fixed_time("2030-01-01T01:11:11")
     await page.goto(f"{url}/#/rounds/2")
@@ -170,6 +186,7 @@ async def browse_run(path, check_pages):
         check_evidence_against_a_convicted_key,
         check_unaudited_work_of_convicted_keys,
         check_time_of_a_restored_view,
+        check_verdicts_of_related_runs,
         check_pardon,
         check_withdrawal,
         check_amended_timing,

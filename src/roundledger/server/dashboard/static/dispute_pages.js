@@ -2,6 +2,7 @@
 
 import { RequestError, fetchIncidents } from "./api.js";
 import {
+  NO_VALUE,
   PAGE_SIZE,
   checkOffset,
   createCode,
@@ -21,8 +22,15 @@ import {
 
 const MAX_LATER_ROLLBACKS = 8;
 
+/** The evidence and the round of such a conviction are those of an ancestor or a successor. */
+export function isOfRelatedRun(conviction) {
+  return conviction.offence === "related_run";
+}
+
 export function createOffenceLink(conviction) {
-  const link = createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
+  const link = isOfRelatedRun(conviction)
+    ? createElement("span", {}, "convicted in an earlier or later run")
+    : createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
   return conviction.isPardoned ? createInlineList(link, createNote("pardoned")) : link;
 }
 
@@ -59,7 +67,7 @@ export function createConvictionTable(incidents, policy, offset = 0, maxCount = 
   return createTable(rows, "Nobody has been convicted.", {
     Participant: (conviction) => createParticipantLink(conviction.participant_index),
     Offence: createOffenceLink,
-    Round: (conviction) => createRoundLink(conviction.slot.round_number),
+    Round: (item) => (isOfRelatedRun(item) ? NO_VALUE : createRoundLink(item.slot.round_number)),
     Operation: (conviction) => createCode(conviction.operation_name),
     Rollback: (conviction) => describeRollback(conviction.log_index, incidents, policy),
     "Log index": (conviction) => formatCount(conviction.log_index),
@@ -97,6 +105,26 @@ export function createWithdrawalSection(withdrawals) {
   );
 }
 
+/** Return what this ledger has logged against the checkpoints on which the run is built. */
+export function listAncestorNotices({ ancestors }) {
+  return ancestors.flatMap(({ run_id: runId, advisories = [], withdrawals = [] }) => [
+    ...advisories.map(({ slot }) => ({ runId, text: `a proved fake in round ${slot.round_number}` })),
+    ...withdrawals.map(({ reason }) => ({ runId, text: `withdrawn: ${reason}` })),
+  ]);
+}
+
+export function createAncestorSection(incidents) {
+  const notices = listAncestorNotices(incidents);
+  if (notices.length === 0) return null;
+  const warning = "This run continues a checkpoint with these notices, which affect all of its own.";
+  return createSection(
+    "Earlier runs",
+    {},
+    createElement("div", { class: "reason convicted" }, warning),
+    createTable(notices, "", { Run: ({ runId }) => createCode(runId), Notice: ({ text }) => text }),
+  );
+}
+
 export async function renderDisputes({ read, manifest, offset }) {
   const [{ disputes }, incidents] = await Promise.all([read("disputes"), fetchIncidents(read)]);
   checkOffset(offset, incidents.convictions.length, "convictions");
@@ -107,6 +135,7 @@ export async function renderDisputes({ read, manifest, offset }) {
     "Opened at log index": (dispute) => formatCount(dispute.open_index),
   });
   return [
+    createAncestorSection(incidents),
     createAdvisorySection(incidents.advisories),
     createWithdrawalSection(incidents.withdrawals),
     createSection("Open disputes", {}, disputeTable),

@@ -3,9 +3,11 @@
 import { fetchIncidents, fetchRounds, getLastOpenedRound } from "./api.js";
 import {
   createAdvisorySection,
+  createAncestorSection,
   createConvictionTable,
   createWithdrawalSection,
   filterWithdrawals,
+  listAncestorNotices,
 } from "./dispute_pages.js";
 import {
   createCode,
@@ -74,7 +76,7 @@ function createFigures(status, measured, { pardons }) {
 }
 
 /** The figures are those of the certificate, which `fetch` reports too. */
-function createCheckpointSection(status, manifest, finalization, withdrawals) {
+function createCheckpointSection(status, manifest, finalization, incidents) {
   const title = "Latest checkpoint";
   if (status.final_round === 0) return createSection(title, {}, createNote("No round is final."));
   if (!finalization) return createSection(title, {}, createNote("Its certificate is unavailable."));
@@ -85,8 +87,9 @@ function createCheckpointSection(status, manifest, finalization, withdrawals) {
   const warning = `Keys that were convicted later made ${formatCount(unauditedCount)} unaudited contributions.`;
   const objections = [
     finalization.advisories.length > 0 && "It holds a proved fake",
-    filterWithdrawals(withdrawals, finalization.round_number).length > 0 &&
+    filterWithdrawals(incidents.withdrawals, finalization.round_number).length > 0 &&
       "The owner has withdrawn it",
+    listAncestorNotices(incidents).length > 0 && "It continues a faked or withdrawn checkpoint",
   ].filter(Boolean);
   const refusal = `${objections.join(". ")}. So fetch refuses it without --allow-advisory.`;
   return createSection(
@@ -99,6 +102,9 @@ function createCheckpointSection(status, manifest, finalization, withdrawals) {
         createCode(`roundledger fetch ${url} --owner-key ${manifest.owner_key}`),
         objections.length > 0 && createNote(refusal),
       ),
+      ...(status.successor_urls.length > 0 && {
+        Successor: createNote(`The run continues at ${status.successor_urls[0]}, which fetch follows.`),
+      }),
       "Owner key": createCode(manifest.owner_key),
       "Lineage re-executed": createInlineList(
         createElement("span", {}, createShare(value, max)),
@@ -122,6 +128,7 @@ export async function renderOverview({ read, status, manifest }) {
   const measured = [...sampled, ...recent].filter((round) => round.loss_micronats !== null);
   return [
     createWarningSection(status),
+    createAncestorSection(incidents),
     createAdvisorySection(incidents.advisories),
     createWithdrawalSection(incidents.withdrawals),
     createFigures(status, measured, incidents),
@@ -131,12 +138,7 @@ export async function renderOverview({ read, status, manifest }) {
       createLossChart(measured),
     ),
     createProgressSection(status, manifest.policy),
-    createCheckpointSection(
-      status,
-      manifest,
-      certified?.certificate.finalization,
-      incidents.withdrawals,
-    ),
+    createCheckpointSection(status, manifest, certified?.certificate.finalization, incidents),
     createLineageSection(recent.slice(-countGraphRounds()), incidents),
     createSection(
       "Recent rounds",

@@ -24,9 +24,11 @@ import {
 } from "./elements.js";
 import {
   createAdvisorySection,
+  createAncestorSection,
   createWithdrawalSection,
   createConvictionTable,
   filterWithdrawals,
+  isOfRelatedRun,
   findRollbackRanges,
 } from "./dispute_pages.js";
 import { countGraphRounds, createLineageSection } from "./lineage_graph.js";
@@ -139,10 +141,13 @@ export async function renderRound({ read, status, manifest, offset, number }) {
   ]);
   checkOffset(offset, page.total_count, "contributions");
   const round = rounds.find((summary) => summary.round_number === number);
-  const convictions = incidents.convictions.filter(({ slot }) => slot.round_number === number);
+  const convictions = incidents.convictions.filter(
+    (item) => item.slot.round_number === number && !isOfRelatedRun(item),
+  );
   const certificate = { href: `v1/certificate?round_number=${number}` };
   return [
     createElement("h1", {}, `Round ${number}`, createBadge(round.phase)),
+    createAncestorSection(incidents),
     createAdvisorySection(incidents.advisories.filter(({ slot }) => slot.round_number <= number)),
     createWithdrawalSection(filterWithdrawals(incidents.withdrawals, number)),
     createSection(
