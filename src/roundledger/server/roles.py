@@ -59,9 +59,10 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             return _build_aggregator(directory, config, context)
         case NodeRole.REFEREE:
             from roundledger.server.referee.confirmer import ProcessConfirmer
+            from roundledger.server.referee.memory import fit_settings
             from roundledger.server.referee.node import Referee
 
-            settings = config.settings.referee
+            settings = fit_settings(context.run.manifest.recipe, config.settings.referee)
             return Referee(context, settings, ProcessConfirmer(context.run, settings))
 
 

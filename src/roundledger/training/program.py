@@ -117,10 +117,10 @@ class Program(ABC):
             raise ConfigurationError(f'device={name!r} is not supported: this program needs "cpu"')
         return "cpu"
 
-    def fit_memory(self) -> MemoryNeeds:
+    def fit_memory(self, execution_count: int = 1) -> MemoryNeeds:
         """Return the needs on `device`, or raise `ConfigurationError` if its own memory is short.
 
-        It may change `device` to a variant that needs less of that.
+        It may change `device` to a variant of which `execution_count` fit at once.
         """
         return MemoryNeeds()
 

@@ -12,6 +12,8 @@ from torch.utils._pytree import tree_leaves
 from benchmarks import llama_identity, llama_models
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.server.referee import memory as referee_memory
+from roundledger.server.referee.settings import RefereeSettings
 from roundledger.training.execution import iterate_contribution, run_to_completion
 from roundledger.training.llama import fused, gpu, placement, reference, runtime
 from roundledger.training.llama.memory import estimate_gpu_bytes
@@ -77,6 +79,18 @@ def test_the_free_memory_selects_the_variant(monkeypatch, free_gib, expected):
     monkeypatch.setattr(runtime, "read_free_bytes", lambda _: int(free_gib * GIB))
     program = llama_models.create_program("1.2b", batch_size=4, context_length=1024)
     assert (program.fit_memory().max_execution_count, program.device) == (1, expected)
+
+
+@pytest.mark.parametrize(
+    ("free_gib", "expected"),
+    [(139, ("cpu", 2)), (79, ("cpu", 1)), (22.5, ("cpu/host-gradients", 1))],
+)
+def test_a_referee_fits_its_workers_too(monkeypatch, free_gib, expected):
+    monkeypatch.setattr(runtime, "read_free_bytes", lambda _: int(free_gib * GIB))
+    monkeypatch.setattr(referee_memory, "read_memory_limit_bytes", lambda: 64 * GIB)
+    recipe = llama_models.create_program("1.2b", batch_size=4, context_length=1024).recipe
+    settings = referee_memory.fit_settings(recipe, RefereeSettings(device="cpu"))
+    assert (settings.device, settings.max_reexecutions) == expected
 
 
 def test_a_small_gpu_is_told_the_need(monkeypatch):

@@ -28,20 +28,20 @@ def estimate_cpu_needs(dimensions: Dimensions) -> MemoryNeeds:
 
 
 def select_placement(
-    dimensions: Dimensions, requested: Placement, free_bytes: int
+    dimensions: Dimensions, requested: Placement, free_bytes: int, execution_count: int
 ) -> tuple[Placement, MemoryNeeds]:
-    """Return `requested`, or else the fastest variant that fits `free_bytes` of a GPU."""
+    """Return `requested`, or else the fastest variant of which `execution_count` fit a GPU."""
     for placement in [requested] if requested else Placement:
         device_bytes = round(FRAGMENTATION_FACTOR * estimate_gpu_bytes(dimensions, placement))
-        if device_bytes <= free_bytes:
+        if execution_count * device_bytes <= free_bytes:
             return placement, estimate_cpu_needs(dimensions)._replace(
                 execution_bytes=GPU_LIBRARY_BYTES + _estimate_pinned_bytes(dimensions, placement),
                 max_execution_count=free_bytes // device_bytes,
                 self_test_bytes=GPU_LIBRARY_BYTES + _estimate_layer_test_bytes(dimensions),
             )
     raise ConfigurationError(
-        f"this run needs {format_gib(device_bytes)} of GPU memory, but only "
-        f"{format_gib(free_bytes)} are free; close other programs, or pass --device cpu"
+        f"this run needs {format_gib(execution_count * device_bytes)} of GPU memory, but only "
+        f"{format_gib(free_bytes)} are free; close other programs, or use the device cpu"
     )
 
 

@@ -73,7 +73,7 @@ class LlamaProgram(Program):
         backend = load_backend(name)
         return format_device(backend.device, backend.placement)
 
-    def fit_memory(self) -> MemoryNeeds:
+    def fit_memory(self, execution_count: int = 1) -> MemoryNeeds:
         require_modules("torch")
         from roundledger.training.llama.runtime import read_free_bytes
 
@@ -81,7 +81,7 @@ class LlamaProgram(Program):
         free_bytes = read_free_bytes(name)
         if free_bytes is None:
             return estimate_cpu_needs(self.dimensions)
-        placement, needs = select_placement(self.dimensions, placement, free_bytes)
+        placement, needs = select_placement(self.dimensions, placement, free_bytes, execution_count)
         self.device = format_device(name, placement)
         return needs
 
