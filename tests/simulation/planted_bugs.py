@@ -112,9 +112,9 @@ def seal_before_recomputation_ends(find_seal_blocker, state, round_, time_ms):
     return find_seal_blocker(state, filled_round, time_ms)
 
 
-@register_bug("P5", "server.replica.state.summaries:get_current_contributions")
+@register_bug("P5", "server.replica.state.summaries:shows_contributions")
 def show_abandoned_contributions(_, round_):
-    return round_.contributions
+    return True
 
 
 @register_bug("P5", "server.replica.state.applier:Applier.check_epoch")

@@ -59,12 +59,12 @@ DEVIATIONS = {
     ),
     "fill_twice": (
         "ledger.admission:judge_header",
-        "filled := round_.contributions.get(slot.host_index)",
+        "filled := round_.find_contribution(slot.host_index)",
         "filled := None",
     ),
     "keep_substituted_slots": (
         "ledger.rollback:_strike_convicted",
-        "contribution.header.executor_index in convictions",
+        "header.body.executor_index in convictions",
         "False",
     ),
     "keep_seals": (

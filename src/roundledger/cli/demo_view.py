@@ -123,7 +123,7 @@ class TerminalDemoView:
         digest = state.build_checkpoint(state.head_commit).compute_digest()
         self._print_event(
             *(("re-derived", "magenta") if is_rederived else ("committed", "cyan")),
-            f"round {round_number:<3} {len(state.rounds[round_number].contributions)} updates",
+            f"round {round_number:<3} {state.rounds[round_number].contribution_count} updates",
             (f", checkpoint {digest.hex()[:12]}", "dim"),
         )
 
@@ -197,7 +197,7 @@ def _render_progress(state: LedgerState) -> Text:
         text.append(*_PHASE_SYMBOLS[round_.phase if round_ else default_phase])
     host_count = len(state.active_hosts)
     if current := state.current_round:
-        text.append(f"  round {current.round_number}: {len(current.contributions)}/{host_count},")
+        text.append(f"  round {current.round_number}: {current.contribution_count}/{host_count},")
     elif not state.head_round:
         text.append(f"  {host_count}/{state.policy.start_host_count} hosts enrolled,")
-    return text.append(f" {len(state.audits.pending)} audits pending")
+    return text.append(f" {state.audits.pending_count} audits pending")

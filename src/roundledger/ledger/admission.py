@@ -71,7 +71,7 @@ def judge_header(state: LedgerState, header: Header) -> Admission:
         return Admission.ROUND_NOT_OPEN
     if round_.phase is Phase.ABANDONED or slot.base_digest != round_.base_digest:
         return Admission.STALE_BASE
-    if filled := round_.contributions.get(slot.host_index):
+    if filled := round_.find_contribution(slot.host_index):
         if filled.header.executor_index != header.executor_index:
             return Admission.SLOT_FILLED
         return Admission.ACCEPTED if filled.header == header else Admission.EQUIVOCATION

@@ -43,12 +43,12 @@ def find_open_blocker(state: LedgerState) -> Blocker | None:
 
 def count_delivered_slots(state: LedgerState, round_: Round) -> int:
     """Include those that active hosts cannot fill again, after a pardon or a varying result."""
-    return len(round_.contributions) + len(round_.removed_hosts & state.active_hosts)
+    return round_.contribution_count + len(round_.removed_hosts & state.active_hosts)
 
 
 def find_seal_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocker | None:
     """Return why the open `round_` cannot seal at `time_ms`, or None if it can."""
-    name, filled_count = f"round {round_.round_number}", len(round_.contributions)
+    name, filled_count = f"round {round_.round_number}", round_.contribution_count
     if unfilled_count := len(round_.host_indexes) - filled_count:
         return Blocker("recomputation", f"{name} has {unfilled_count} slots left to recompute")
     if round_.has_roster:

@@ -56,7 +56,7 @@ def find_open_slots(
         if host_indexes := tuple(
             host_index
             for host_index in (participant_index, *substituted_hosts)
-            if host_index not in round_.contributions
+            if not round_.has_contribution(host_index)
             and is_eligible(state, round_, host_index, participant_index)
         ):
             return round_, host_indexes

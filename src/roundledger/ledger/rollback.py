@@ -49,7 +49,7 @@ def roll_back(
 
 
 def _strike_contribution(state: LedgerState, round_: Round, host_index: ParticipantIndex) -> None:
-    contribution = round_.contributions.pop(host_index)
+    contribution = round_.remove_contribution(host_index)
     if state.rules.checks_struck_work:
         contribution.strike_index = state.log_index
         round_.struck[contribution.contribution_id] = contribution
@@ -67,9 +67,9 @@ def _strike_convicted(state: LedgerState, round_: Round) -> bool:
     """Return whether a slot was struck. A host keeps a slot that its substitute faked."""
     convictions = state.convictions
     host_indexes = [
-        host_index
-        for host_index, contribution in round_.contributions.items()
-        if host_index in convictions or contribution.header.executor_index in convictions
+        header.body.slot.host_index
+        for header in round_.list_signed_headers()
+        if header.body.slot.host_index in convictions or header.body.executor_index in convictions
     ]
     for host_index in host_indexes:
         _strike_contribution(state, round_, host_index)
@@ -120,7 +120,7 @@ def remove_varying_slot(
     varying: Sequence[Contribution],
 ) -> None:
     """Treat `varying` like fakes, and take `host_index`, if any, off the roster of `round_`."""
-    is_filled = host_index in round_.contributions
+    is_filled = host_index is not None and round_.has_contribution(host_index)
     if host_index is not None:
         if is_filled:
             _strike_contribution(state, round_, host_index)

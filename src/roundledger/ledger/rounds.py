@@ -55,8 +55,8 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     round_ = state.rounds[round_number]
     advance_phase(round_, RoundEvent.OPEN)
     if round_.base_digest != base.digest:
-        for host_index in list(round_.contributions):
-            audit_hooks.record_removal(state, round_, round_.contributions.pop(host_index))
+        for host_index in list(round_.get_filled_hosts()):
+            audit_hooks.record_removal(state, round_, round_.remove_contribution(host_index))
         if state.rules.drops_appointments_with_base:
             round_.substitutions.clear()
     round_.base, round_.open_index = base, state.log_index
@@ -70,16 +70,15 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
         if judge_header(state, header) is not Admission.ADMISSIBLE:
             continue
         round_, host_index = state.rounds[header.slot.round_number], header.slot.host_index
-        round_.contributions[host_index] = Contribution(
-            state.next_contribution_id, signed_header, state.log_index
-        )
+        contribution = Contribution(state.next_contribution_id, signed_header, state.log_index)
+        round_.add_contribution(contribution)
         state.next_contribution_id = ContributionId(state.next_contribution_id + 1)
         round_.host_indexes.add(host_index)
         if header.executor_index != host_index:
             round_.substitute_indexes.add(header.executor_index)
         # New work gets a full window.
         round_.window_start_ms = None
-        audit_hooks.record_acceptance(state, round_, round_.contributions[host_index])
+        audit_hooks.record_acceptance(state, round_, contribution)
 
 
 def can_substitute(
@@ -130,7 +129,7 @@ def commit_round(
         seal_index=seal_index,
         commit_index=state.log_index,
         committed_ms=state.time_ms,
-        contribution_count=len(round_.contributions),
+        contribution_count=round_.contribution_count,
         results=results,
     )
     if round_.window_start_ms is None:
@@ -147,7 +146,7 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     audit_hooks.record_finalization(state, round_)
     contributions = tuple(
         audit_hooks.build_final_contribution(state, contribution)
-        for _, contribution in sorted(round_.contributions.items())
+        for contribution in round_.list_ordered_contributions()
     )
     for final_contribution in contributions:
         state.participants[final_contribution.host_index].credited_round_count += 1

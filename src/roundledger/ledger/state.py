@@ -5,7 +5,7 @@ It holds the non-final rounds only, so its size does not depend on the length of
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, KeysView
 from itertools import takewhile
 
 import msgspec
@@ -168,7 +168,7 @@ class Round(Struct):
     substitute_indexes: set[ParticipantIndex] = field(default_factory=set)
     # By host index, then by substitute index: the time of the appointment.
     substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
-    # By host index.
+    # By host index, in order of acceptance. Other modules use only the methods below.
     contributions: dict[ParticipantIndex, Contribution] = field(default_factory=dict)
     # By contribution id: those that left the lineage after a selection or a won challenge, and
     # under revision 1 every substitute's.
@@ -188,6 +188,57 @@ class Round(Struct):
     @property
     def is_sealed(self) -> bool:
         return self.seal_index is not None
+
+    @property
+    def contribution_count(self) -> int:
+        return len(self.contributions)
+
+    def has_contribution(self, host_index: ParticipantIndex) -> bool:
+        return host_index in self.contributions
+
+    def find_contribution(self, host_index: ParticipantIndex) -> Contribution | None:
+        return self.contributions.get(host_index)
+
+    def get_contribution(self, host_index: ParticipantIndex) -> Contribution:
+        return self.contributions[host_index]
+
+    def get_filled_hosts(self) -> KeysView[ParticipantIndex]:
+        return self.contributions.keys()
+
+    def iterate_contributions(self) -> Collection[Contribution]:
+        """Prefer a query of one field, which needs no object per contribution."""
+        return self.contributions.values()
+
+    def list_signed_headers(self) -> list[SignedHeader]:
+        return [item.signed_header for item in self.contributions.values()]
+
+    def list_update_digests(self) -> list[Digest]:
+        return [item.signed_header.body.update_digest for item in self.contributions.values()]
+
+    def list_ordered_contributions(self) -> list[Contribution]:
+        """In order of host index, like the round's contribution tree."""
+        return [self.contributions[index] for index in sorted(self.contributions)]
+
+    def add_contribution(self, contribution: Contribution) -> None:
+        self.contributions[contribution.signed_header.body.slot.host_index] = contribution
+
+    def remove_contribution(self, host_index: ParticipantIndex) -> Contribution:
+        return self.contributions.pop(host_index)
+
+    def predict_acceptance(self, signed_headers: Iterable[SignedHeader]) -> "Round":
+        """Return a copy in which these admissible headers fill their slots, without audits."""
+        filled = {
+            item.body.slot.host_index: Contribution(ContributionId(0), item, LogIndex(0))
+            for item in signed_headers
+            if item.body.slot.round_number == self.round_number
+        }
+        if not filled:
+            return self
+        return msgspec.structs.replace(
+            self,
+            contributions=self.contributions | filled,
+            host_indexes=self.host_indexes.union(filled),
+        )
 
     def list_unfilled_hosts(self) -> list[ParticipantIndex]:
         return sorted(self.host_indexes - self.contributions.keys())
@@ -384,13 +435,13 @@ class LedgerState(Struct):
     def find_contribution(self, header: Header) -> Contribution | None:
         """Return the contribution that fills a slot of a non-final round with `header`."""
         round_ = self.rounds.get(header.slot.round_number)
-        contribution = round_.contributions.get(header.slot.host_index) if round_ else None
+        contribution = round_.find_contribution(header.slot.host_index) if round_ else None
         return contribution if contribution and contribution.header == header else None
 
     def get_audited_contribution(self, audit: Audit) -> Contribution:
         round_ = self.rounds[audit.round_number]
         abandoned = round_.abandoned.get(audit.contribution_id)
-        return abandoned or round_.contributions[audit.signed_header.body.slot.host_index]
+        return abandoned or round_.get_contribution(audit.signed_header.body.slot.host_index)
 
     def get_stripe_weights(self, header: Header) -> tuple[Digest, ...]:
         """Return the per-stripe digests of the base of a header accepted in a non-final round."""

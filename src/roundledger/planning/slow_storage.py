@@ -8,6 +8,7 @@ from typing import NamedTuple
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.rpc import NodeRole
 
 # An upload of several stripes counts as continuing for this share of a round after each stripe.
@@ -66,13 +67,13 @@ class SlowStorageGuard:
             self._settled_lost_ms = self._lost_ms
         self._last_plan_ms = time_ms
         delay_ms = time_ms - round_.deadline_ms
-        is_complete = len(round_.contributions) >= len(state.active_hosts)
+        is_complete = round_.contribution_count >= len(state.active_hosts)
         if is_complete or not 0 <= delay_ms < state.policy.round_ms:
             return None
         if not slow_indexes and not any(
             time_ms < upload.progress_end_ms and delay_ms < self._lost_ms - upload.start_lost_ms
             for host_index, upload in self._uploads.items()
-            if host_index not in round_.contributions
+            if not round_.has_contribution(ParticipantIndex(host_index))
         ):
             return None
         names = ", ".join(map(NodeRole.AGGREGATOR.format_name, slow_indexes)) or "aggregators"

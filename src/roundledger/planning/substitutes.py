@@ -74,7 +74,7 @@ class SubstitutePlanner:
 
     def list_incomplete_rounds(self) -> list[Round]:
         rounds = self._state.open_rounds
-        return [item for item in rounds if len(item.contributions) < len(item.host_indexes)]
+        return [item for item in rounds if item.contribution_count < len(item.host_indexes)]
 
     def plan_commands(
         self,
@@ -102,7 +102,7 @@ class SubstitutePlanner:
         live_indexes: Set[ParticipantIndex],
     ) -> Iterator[Appointment]:
         finish_times_ms = self._predict_slots(round_, time_ms, live_indexes)
-        unfilled_count = len(round_.host_indexes) - len(round_.contributions)
+        unfilled_count = len(round_.host_indexes) - round_.contribution_count
         is_hedged = 100 * unfilled_count <= HEDGED_SLOT_PERCENT * len(round_.host_indexes)
         candidates = self._rank_candidates(round_, idle_indexes)
         has_deadline = not (round_.has_roster or self._state.policy.seal_when_complete)
@@ -187,7 +187,7 @@ class SubstitutePlanner:
         for index in idle_indexes:
             draw = 1 + hash((round_.open_index, index)) % 1024 / 1024
             rank = draw * self._compute_timeout_ms(index)
-            if newest is self._state.open_round and index not in newest.contributions:
+            if newest is self._state.open_round and not newest.has_contribution(index):
                 rank += self._state.policy.round_ms  # Its own slot, if it has one, comes first.
             candidates.append(
                 _Candidate(index in self._timed_out, index in used_indexes, rank, index)

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from roundledger.client.lineage import DeltaStep, Lineage, Version
-from roundledger.ledger.state import Contribution, LedgerState, Round, build_commit_checkpoint
+from roundledger.ledger.state import Contribution, LedgerState, build_commit_checkpoint
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -49,11 +49,8 @@ def scan_ledger(state: LedgerState, entries: Iterable[bytes]) -> Iterator[Scanne
         with label_errors(f"ledger entry {state.log_index + 1}"):
             outcome = apply_entry(state, entry)
         finalized_round = oldest_round if outcome.final_round else None
-        yield ScannedEntry(state, outcome, _sort_contributions(finalized_round))
-
-
-def _sort_contributions(round_: Round | None) -> list[Contribution]:
-    return [round_.contributions[host] for host in sorted(round_.contributions)] if round_ else []
+        contributions = finalized_round.list_ordered_contributions() if finalized_round else []
+        yield ScannedEntry(state, outcome, contributions)
 
 
 def find_base_path(

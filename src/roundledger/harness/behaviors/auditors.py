@@ -122,7 +122,7 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
             await observer.wait_for_state(
                 lambda state: (
                     key in passes
-                    or (key < state.next_contribution_id and key not in state.audits.pending)
+                    or (key < state.next_contribution_id and not state.audits.has_audit(key))
                     or task.header.body.executor_index in state.convictions
                 )
             )

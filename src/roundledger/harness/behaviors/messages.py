@@ -115,7 +115,7 @@ class ForceRollback(_UploadBehavior, frozen=True, tag="force_rollback"):
             return bool(forger.uploads) and any(
                 audit.signed_header.body.executor_index == self.partner_index
                 and self.includes_round(audit.round_number)
-                for audit in state.audits.pending.values()
+                for audit in state.audits.iterate_audits()
             )
 
         async def send_conflict() -> None:

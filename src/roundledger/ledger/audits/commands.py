@@ -59,7 +59,7 @@ def _record_screens(
     round_.audits.is_screened = True
     for host_index in host_indexes:
         if is_fully_audited(state, round_):
-            round_.contributions[host_index].audits.needs_repeat = True
+            round_.get_contribution(host_index).audits.needs_repeat = True
         select_contribution(state, round_, host_index, AuditReason.SCREEN)
 
 

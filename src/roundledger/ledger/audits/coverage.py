@@ -70,7 +70,9 @@ def iterate_coverable(round_: Round) -> Iterator[Contribution]:
     Substituted slots need one under every coverage rule. See journal/substitute-coverage.md.
     """
     covers_own = round_.audits.policy.coverage is Coverage.LATEST
-    items = round_.contributions.values() if covers_own else round_.list_substituted_contributions()
+    items = (
+        round_.iterate_contributions() if covers_own else round_.list_substituted_contributions()
+    )
     return (item for item in items if not item.is_reexecuted)
 
 
@@ -102,10 +104,10 @@ def is_covered(state: LedgerState, round_: Round) -> bool:
         return True
 
     def is_block_audited(audit_id: ContributionId | None) -> bool:
-        pending = state.audits.pending
-        return audit_id is not None and not (audit_id in pending and pending[audit_id].is_required)
+        audit = None if audit_id is None else state.audits.find_audit(audit_id)
+        return audit_id is not None and not (audit and audit.is_required)
 
-    own_work = (item for item in round_.contributions.values() if not item.is_substituted)
+    own_work = (item for item in round_.iterate_contributions() if not item.is_substituted)
     return all(is_block_audited(item.audits.block_audit_id) for item in own_work)
 
 
@@ -121,7 +123,7 @@ def draw_number(
 
 def _iterate_undrawn(round_: Round) -> Iterator[Contribution]:
     """A block has no substituted slots, which a host could compute honestly to dilute its draw."""
-    for contribution in round_.contributions.values():
+    for contribution in round_.iterate_contributions():
         if contribution.audits.block_audit_id is None and not contribution.is_substituted:
             yield contribution
 
@@ -164,6 +166,6 @@ def draw_blocks(state: LedgerState, seed: Digest) -> None:
                 draw_number(state, seed, "block", last_number, host_index) % len(block)
             ]
             select_contribution(state, drawn_round, host_index, AuditReason.COVERAGE)
-            drawn_id = drawn_round.contributions[host_index].contribution_id
+            drawn_id = drawn_round.get_contribution(host_index).contribution_id
             for round_ in block:
-                round_.contributions[host_index].audits.block_audit_id = drawn_id
+                round_.get_contribution(host_index).audits.block_audit_id = drawn_id

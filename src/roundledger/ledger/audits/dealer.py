@@ -87,7 +87,7 @@ def compute_input_checksum(state: LedgerState, contribution: Contribution) -> in
     values = [header.slot.round_number, header.slot.host_index, header.executor_index]
     values += facts.header_count, facts.attempt, *facts.auditor_indexes
     values += (challenge.challenger_index for challenge in contribution.unconfirmed_challenges)
-    if (audit := state.audits.pending.get(contribution.contribution_id)) is not None:
+    if (audit := state.audits.find_audit(contribution.contribution_id)) is not None:
         values += [-audit.replacement_count] if audit.replacement_count else []
         values += (index for index, item in audit.assignments.items() if item.is_counted)
     return crc32(encode(values))
@@ -138,7 +138,7 @@ class Dealer:
 
     def draw_seal_sample(self, round_: Round) -> Contribution:
         """Return the one contribution to audit in a sealed round whose sample came out empty."""
-        contributions = round_.contributions.values()
+        contributions = round_.iterate_contributions()
         return min(contributions, key=lambda item: self.compute_number("seal-sample", item))
 
     def is_repeated(self, contribution: Contribution) -> bool:
@@ -167,7 +167,7 @@ class Dealer:
         self._refresh_caches()
         if (card := self._find_card(contribution)) is not None:
             return build_draw(state, contribution, DrawKind.CARD, card)
-        audit = state.audits.pending.get(contribution.contribution_id)
+        audit = state.audits.find_audit(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
         drawn: list[ParticipantIndex] = []
         for _ in range(max(1, min(replacement_count, len(state.participants)))):

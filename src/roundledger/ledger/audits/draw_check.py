@@ -70,7 +70,7 @@ class DrawChecker:
         samples = (item for item in command.selections if item.reason is AuditReason.SAMPLE)
         sampled_rounds = {item.contribution_id: item.round_number for item in samples}
         for number, round_ in state.rounds.items():
-            for item in map(round_.contributions.__getitem__, round_.audits.undrawn_hosts):
+            for item in map(round_.get_contribution, round_.audits.undrawn_hosts):
                 if (key := item.contribution_id) < command.next_undrawn_id:
                     draw_sample = partial(dealer.is_sampled, round_, item)
                     yield (

@@ -34,7 +34,7 @@ def find_target(state: LedgerState, target: Target) -> Contribution | None:
     """Return None if a rollback or a finalization dropped it after the leader had chosen it."""
     if (round_ := state.rounds.get(target.round_number)) is None:
         return None
-    contribution = round_.contributions.get(target.host_index)
+    contribution = round_.find_contribution(target.host_index)
     if contribution and contribution.contribution_id == target.contribution_id:
         return contribution
     return round_.abandoned.get(target.contribution_id)
@@ -77,8 +77,10 @@ def start_audit(state: LedgerState, round_: Round, contribution: Contribution) -
 
 def refresh_sample(round_: Round) -> None:
     if needs_seal_sample(round_):
-        reasons = (item.audits.reason for item in round_.contributions.values())
-        round_.audits.is_sample_drawn = AuditReason.SAMPLE in reasons or not round_.contributions
+        reasons = (item.audits.reason for item in round_.iterate_contributions())
+        round_.audits.is_sample_drawn = (
+            AuditReason.SAMPLE in reasons or not round_.contribution_count
+        )
 
 
 def needs_seal_sample(round_: Round) -> bool:
@@ -99,7 +101,7 @@ def can_assign(
     return (
         kind in PHASE_RULES[facts.phase].kept_kinds
         and auditor_index in state.audits.pool.online
-        and key not in state.audits.queues.get(auditor_index, ())
+        and key not in state.audits.get_queue(auditor_index)
         and auditor_index not in facts.uncounted_indexes
         and may_audit(state, contribution, auditor_index)
     )
@@ -116,13 +118,13 @@ def _apply_draw(state: LedgerState, draw: Draw) -> None:
     indexes = [i for i in draw.auditor_indexes if can_assign(state, contribution, draw.kind, i)]
     if not indexes:
         return
-    if key not in audits.pending:
-        audits.pending[key] = Audit(key, contribution.signed_header, AuditReason.BEST_EFFORT)
-    audit, dealt_counts = audits.pending[key], audits.pool.dealt_counts
+    if not audits.has_audit(key):
+        audits.add_audit(Audit(key, contribution.signed_header, AuditReason.BEST_EFFORT))
+    audit, dealt_counts = audits.get_audit(key), audits.pool.dealt_counts
     forces_repeat = draw.kind is DrawKind.REPLACEMENT or auditor_pool.is_pool_short(audits.pool)
     for index in indexes:
         audit.assignments[index] = AuditAssignment(draw.kind, state.time_ms, forces_repeat)
-        audits.queues.setdefault(index, {})[key] = None
+        audits.enqueue_audit(index, key)
     if draw.kind not in UNCOUNTED_KINDS:
         contribution.audits.attempt += 1
         audit.replacement_count = 0
@@ -136,7 +138,7 @@ def apply_draws(state: LedgerState, command: DrawAudits) -> None:
     check_draw_inputs(state, command)
     for round_ in state.rounds.values():
         for host_index in list(round_.audits.undrawn_hosts):
-            undrawn = round_.contributions[host_index]
+            undrawn = round_.get_contribution(host_index)
             if undrawn.contribution_id < command.next_undrawn_id:
                 del round_.audits.undrawn_hosts[host_index]
                 if undrawn.audits.reason is None:
@@ -144,7 +146,7 @@ def apply_draws(state: LedgerState, command: DrawAudits) -> None:
     for selection in command.selections:
         if contribution := find_target(state, selection):
             round_ = state.rounds[selection.round_number]
-            if round_.contributions.get(selection.host_index) is contribution:
+            if round_.find_contribution(selection.host_index) is contribution:
                 select_contribution(state, round_, selection.host_index, selection.reason)
     for round_ in state.rounds.values():
         refresh_sample(round_)
@@ -160,7 +162,7 @@ def apply_draws(state: LedgerState, command: DrawAudits) -> None:
 
 
 def _apply_timeout(state: LedgerState, timeout: AuditTimeout) -> None:
-    audit = state.audits.pending.get(timeout.contribution_id)
+    audit = state.audits.find_audit(timeout.contribution_id)
     start_ms = state.time_ms - state.policy.audit_timeout_ms
     assignment = audit.assignments.get(timeout.auditor_index) if audit else None
     if not (audit and audit.is_required and assignment and assignment.is_counted):
@@ -191,8 +193,8 @@ def update_auditors(state: LedgerState, command: UpdateAuditors) -> None:
 
 def remove_auditor(state: LedgerState, auditor_index: ParticipantIndex) -> None:
     """Take a revoked or convicted key out of the pool, and have its audits drawn again."""
-    for contribution_id in list(state.audits.queues.get(auditor_index, ())):
-        audit = state.audits.pending[contribution_id]
+    for contribution_id in list(state.audits.get_queue(auditor_index)):
+        audit = state.audits.get_audit(contribution_id)
         withdraw_assignment(state, audit, auditor_index)
         refresh_audit(state, state.get_audited_contribution(audit))
     auditor_pool.change_members(state, (), (auditor_index,))

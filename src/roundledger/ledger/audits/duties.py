@@ -81,9 +81,9 @@ def _build_final_task(item: FinalAuditTarget | Recheck) -> AuditTask:
 def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[ContributionId]]:
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
     if state.rules.draws_at_acceptance:
-        return state.audits.queues
+        return state.audits.get_queues()
     queues = defaultdict(list)
-    for audit in state.audits.pending.values():
+    for audit in state.audits.iterate_audits():
         # An overdue audit is offered to all who ever had it, which needs no further entry.
         is_overdue = state.time_ms >= audit.deadline_ms
         for index in audit.assignees if is_overdue else audit.assignees[-1:]:
@@ -100,7 +100,7 @@ def list_audit_tasks(
     """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
     tasks: tuple[AuditTask, ...] = ()
     if auditor_index in queues:
-        audits = map(state.audits.pending.__getitem__, queues[auditor_index])
+        audits = map(state.audits.get_audit, queues[auditor_index])
         tasks = _build_tasks(state, audits, auditor_index)
     for audit in state.audits.final_audits.values():
         if audit.auditor_index == auditor_index:
@@ -117,13 +117,13 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
 
 def list_tasked_auditors(state: LedgerState, command: Command) -> list[ParticipantIndex]:
     """Return the keys whose tasks or probation `command` has just changed."""
-    audits = state.audits.pending.values()
+    audits = state.audits.iterate_audits()
     match command:
         case DrawAudits():
             return [index for draw in command.draws for index in draw.auditor_indexes]
         case RecordPasses(passes) if state.rules.draws_at_acceptance:
             # A duplicate's pass lowers the priority of the drawn auditor's task.
-            answered = (state.audits.pending.get(item.body.contribution_id) for item in passes)
+            answered = (state.audits.find_audit(item.body.contribution_id) for item in passes)
             first_audits = (item for item in answered if item and item.reason.is_first_audit)
             return [index for audit in first_audits for index in audit.assignments]
         case RevealBeacon():
@@ -146,7 +146,7 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
     audits = state.audits
     if not state.rules.draws_at_acceptance:
         return _build_tasks(state, assignment.list_referee_audits(state))
-    unassigned = map(audits.pending.__getitem__, audits.unassigned_ids)
+    unassigned = map(audits.get_audit, audits.unassigned_ids)
     tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))
     return (
         tasks

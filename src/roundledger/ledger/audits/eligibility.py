@@ -36,7 +36,7 @@ def is_candidate(
 
     A duplicate excludes nobody, or being idle at the right time would change the odds.
     """
-    audit = state.audits.pending.get(contribution.contribution_id)
+    audit = state.audits.find_audit(contribution.contribution_id)
     assignment = audit.assignments.get(auditor_index) if audit else None
     return (
         auditor_index in state.audits.pool.ready

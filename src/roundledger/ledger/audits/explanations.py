@@ -51,7 +51,7 @@ def find_pace_limit(state: LedgerState, time_ms: int) -> str | None:
         return f"window_seconds is too long for history_bound = {policy.history_bound}"
     if blocker is None or blocker.code not in ("audits", "coverage", "passes"):
         return None
-    reasons = {audit.reason for audit in state.audits.pending.values()}
+    reasons = {audit.reason for audit in state.audits.iterate_audits()}
     if blocker.code == "coverage" or AuditReason.COVERAGE in reasons:
         return f'the auditors cannot keep up with coverage = "{oldest.audits.policy.coverage}"'
     return f"the auditors cannot keep up with audit_rate = {audits.sample_ppm / MILLION:g}"

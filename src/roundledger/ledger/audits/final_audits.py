@@ -33,7 +33,7 @@ _MAX_TRIAL_COUNT = 8
 
 def record_final_work(state: LedgerState, round_: Round) -> None:
     """Call when `round_` becomes final."""
-    for contribution in round_.contributions.values():
+    for contribution in round_.iterate_contributions():
         if not contribution.audits.is_passed_by_referee:
             facts = state.participants[contribution.header.executor_index].audits
             facts.first_final_round = facts.first_final_round or round_.round_number

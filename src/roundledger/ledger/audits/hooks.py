@@ -70,7 +70,7 @@ def record_acceptance(state: LedgerState, round_: Round, contribution: Contribut
 
 
 def record_removal(state: LedgerState, round_: Round, contribution: Contribution) -> None:
-    """Call after `contribution` has left `round_.contributions`. A drawn audit survives that."""
+    """Call after `contribution` has left its slot. A drawn audit survives that."""
     if contribution.strike_index:
         refresh_audit(state, contribution)
     elif contribution.audits.reason or contribution.unconfirmed_challenges:
@@ -91,7 +91,9 @@ def record_seal(state: LedgerState, round_: Round) -> None:
         draws.refresh_sample(round_)
     else:
         round_.audits.policy = state.audits.policy
-    round_.audits.is_screened = not (round_.audits.policy.screen_count and round_.contributions)
+    round_.audits.is_screened = not (
+        round_.audits.policy.screen_count and round_.contribution_count
+    )
 
 
 def record_voided_seal(round_: Round) -> None:
@@ -166,13 +168,13 @@ def build_final_contribution(state: LedgerState, contribution: Contribution) -> 
 
 
 def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
-    return contribution.contribution_id in state.audits.pending
+    return state.audits.has_audit(contribution.contribution_id)
 
 
 def is_assigned(
     state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
 ) -> bool:
-    audit = state.audits.pending.get(contribution.contribution_id)
+    audit = state.audits.find_audit(contribution.contribution_id)
     return audit is not None and audit.is_assigned_to(auditor_index)
 
 
@@ -226,7 +228,7 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
     for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)
-    for contribution in round_.contributions.values():
+    for contribution in round_.iterate_contributions():
         for index in () if state.rules.keeps_liable_passes else contribution.audits.voided_indexes:
             state.audits.voided_final_passes.append((contribution.header.slot, index))
         if not contribution.is_reexecuted:

@@ -104,10 +104,7 @@ def _set_membership(
 
 def remove_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
     del audit.assignments[auditor_index]
-    queue = state.audits.queues[auditor_index]
-    del queue[audit.contribution_id]
-    if not queue:
-        del state.audits.queues[auditor_index]
+    state.audits.dequeue_audit(auditor_index, audit.contribution_id)
 
 
 def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
@@ -120,7 +117,7 @@ def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: Partici
 
 
 def discard_audit(state: LedgerState, contribution_id: ContributionId) -> None:
-    if audit := state.audits.pending.pop(contribution_id, None):
+    if audit := state.audits.remove_audit(contribution_id):
         for auditor_index in list(audit.assignments):
             withdraw_assignment(state, audit, auditor_index)
         state.audits.unassigned_ids.pop(contribution_id, None)
@@ -130,7 +127,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
     audits, facts, key = state.audits, contribution.audits, contribution.contribution_id
     round_ = state.rounds[contribution.signed_header.body.slot.round_number]
     facts.phase = phase = _derive_phase(state, round_, contribution)
-    rule, audit = PHASE_RULES[phase], audits.pending.get(key)
+    rule, audit = PHASE_RULES[phase], audits.find_audit(key)
 
     reason = AuditReason.BEST_EFFORT
     if phase is AuditPhase.PENDING and facts.reason:
@@ -147,7 +144,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
     if audit is None:
         if not rule.needs_auditor:
             return
-        audit = audits.pending[key] = Audit(key, contribution.signed_header, reason)
+        audit = audits.add_audit(Audit(key, contribution.signed_header, reason))
     for auditor_index, assignment in list(audit.assignments.items()):
         if assignment.kind not in rule.kept_kinds:
             withdraw_assignment(state, audit, auditor_index)
@@ -164,7 +161,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
 def select_contribution(
     state: LedgerState, round_: Round, host_index: ParticipantIndex, reason: AuditReason
 ) -> None:
-    contribution = round_.contributions[host_index]
+    contribution = round_.get_contribution(host_index)
     facts = contribution.audits
     if facts.reason is None or AUDIT_PRIORITIES[reason] < AUDIT_PRIORITIES[facts.reason]:
         facts.reason = reason

@@ -47,7 +47,7 @@ def _find_late_target(state: LedgerState, audit_pass: AuditPass) -> Contribution
 
 
 def _find_pending_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
-    audit = state.audits.pending.get(audit_pass.contribution_id)
+    audit = state.audits.find_audit(audit_pass.contribution_id)
     is_answered = (
         audit is not None
         and audit.is_assigned_to(audit_pass.auditor_index)

@@ -142,7 +142,7 @@ def invalidate_draws(state: LedgerState) -> None:
 def _list_drawable_hosts(round_: Round) -> Iterable[ParticipantIndex]:
     """A sealed round without a sample draws one of all its contributions."""
     needs_draw = round_.is_sealed and not round_.audits.is_sample_drawn
-    return round_.contributions if needs_draw else round_.audits.undrawn_hosts
+    return round_.get_filled_hosts() if needs_draw else round_.audits.undrawn_hosts
 
 
 def hash_draw_inputs(state: LedgerState) -> Digest:
@@ -153,7 +153,7 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
     undrawn = [
         (item.contribution_id, item.header.slot, item.audits.header_count)
         for round_ in state.rounds.values()
-        for item in map(round_.contributions.__getitem__, _list_drawable_hosts(round_))
+        for item in map(round_.get_contribution, _list_drawable_hosts(round_))
     ]
     values: tuple[object, ...] = (
         state.run_id,

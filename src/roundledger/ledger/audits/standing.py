@@ -64,8 +64,12 @@ def _list_passed(state: LedgerState) -> list[Contribution]:
     return [
         item
         for round_ in state.rounds.values()
-        for group in (round_.contributions, round_.abandoned, round_.struck)
-        for item in group.values()
+        for group in (
+            round_.iterate_contributions(),
+            round_.abandoned.values(),
+            round_.struck.values(),
+        )
+        for item in group
         if item.audits.auditor_indexes or item.audits.is_passed_by_referee
     ]
 
@@ -88,7 +92,7 @@ def _iterate_weakly_covered(
         if max(final_index, covered_indexes.get(key, 0)) <= item.accept_index:
             yield item
     if round_.audits.policy.coverage is Coverage.BLOCK:
-        for item in round_.contributions.values():
+        for item in round_.iterate_contributions():
             if item.audits.block_audit_id in weak_ids:
                 yield item
 
@@ -105,7 +109,10 @@ def iterate_lacking_coverage(state: LedgerState, round_: Round) -> Iterator[Cont
 
 def find_standing_blocker(state: LedgerState, round_: Round) -> Blocker | None:
     """Return a blocker if `round_` rests on a pass, of any round, that does not stand."""
-    contradicted_keys, contributions = _list_contradicted_keys(state), round_.contributions.values()
+    contradicted_keys, contributions = (
+        _list_contradicted_keys(state),
+        round_.iterate_contributions(),
+    )
     passed = [item for item in contributions if item.is_reexecuted]
     weak = [item for item in passed if not _has_standing_pass(item, contradicted_keys)]
     if not weak and len(passed) < len(contributions):

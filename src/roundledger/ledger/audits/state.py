@@ -3,6 +3,7 @@
 A `dict[..., None]` is a set in insertion order, so that equal ledgers give equal snapshots.
 """
 
+from collections.abc import Collection, Iterator, Mapping
 from enum import IntEnum, auto
 
 from msgspec import Struct, field
@@ -244,7 +245,7 @@ class AuditState(Struct):
     beacon_commitment: Digest
     beacon_value: Digest
     beacon_position: int = 0
-    # By contribution id.
+    # By contribution id. Other modules use it and `queues` only through the methods below.
     pending: dict[ContributionId, Audit] = field(default_factory=dict)
     # Audits that have passed and await the beacon's decision about a repeat.
     undrawn_repeats: dict[ContributionId, Audit] = field(default_factory=dict)
@@ -282,6 +283,49 @@ class AuditState(Struct):
     # The slots and signers of passes that were void when their round became final. Without
     # revision 1, a `FinalSlot` does not list them.
     voided_final_passes: list[tuple[Slot, ParticipantIndex]] = field(default_factory=list)
+
+    @property
+    def pending_count(self) -> int:
+        return len(self.pending)
+
+    def has_audit(self, contribution_id: ContributionId) -> bool:
+        return contribution_id in self.pending
+
+    def find_audit(self, contribution_id: ContributionId) -> Audit | None:
+        return self.pending.get(contribution_id)
+
+    def get_audit(self, contribution_id: ContributionId) -> Audit:
+        return self.pending[contribution_id]
+
+    def iterate_audits(self) -> Collection[Audit]:
+        """Return the pending audits, oldest first."""
+        return self.pending.values()
+
+    def add_audit(self, audit: Audit) -> Audit:
+        self.pending[audit.contribution_id] = audit
+        return audit
+
+    def remove_audit(self, contribution_id: ContributionId) -> Audit | None:
+        return self.pending.pop(contribution_id, None)
+
+    def get_queue(self, auditor_index: ParticipantIndex) -> Collection[ContributionId]:
+        """Return the ids of the auditor's pending audits, in order of assignment."""
+        return self.queues.get(auditor_index, ())
+
+    def get_queues(self) -> Mapping[ParticipantIndex, Collection[ContributionId]]:
+        return self.queues
+
+    def iterate_queue(self, auditor_index: ParticipantIndex) -> Iterator[Audit]:
+        return map(self.pending.__getitem__, self.queues.get(auditor_index, ()))
+
+    def enqueue_audit(self, auditor_index: ParticipantIndex, key: ContributionId) -> None:
+        self.queues.setdefault(auditor_index, {})[key] = None
+
+    def dequeue_audit(self, auditor_index: ParticipantIndex, key: ContributionId) -> None:
+        queue = self.queues[auditor_index]
+        del queue[key]
+        if not queue:
+            del self.queues[auditor_index]
 
     def get_probation_status(self, index: ParticipantIndex) -> ProbationStatus:
         probation = self.probations.get(index)

@@ -71,9 +71,8 @@ class LedgerModel(FleetSimulation):
             traced_round.final_ms, traced_round.ledger_bytes = self.time_ms, self.ledger_bytes
             for host_index, contribution in traced_round.contributions.items():
                 contribution.final_ms = self.time_ms
-                contribution.first_reason = oldest.contributions[
-                    ParticipantIndex(host_index)
-                ].audits.reason
+                logged = oldest.get_contribution(ParticipantIndex(host_index))
+                contribution.first_reason = logged.audits.reason
         return outcome
 
     def start_slots(self, round_: Round) -> None:

@@ -157,10 +157,10 @@ class FleetSimulation:
             self.apply_command(entries.RecordScreens(seal_index, self.select_outliers(round_)))
 
     def select_outliers(self, round_: Round) -> tuple[ParticipantIndex, ...]:
-        count = min(len(round_.contributions), round_.audits.policy.screen_count)
+        count = min(round_.contribution_count, round_.audits.policy.screen_count)
         if is_fully_audited(self.state, round_):
-            count = min(count, round(HIGH_LEVERAGE_SHARE * len(round_.contributions)))
-        return tuple(self.random.sample(list(round_.contributions), count))
+            count = min(count, round(HIGH_LEVERAGE_SHARE * round_.contribution_count))
+        return tuple(self.random.sample(list(round_.get_filled_hosts()), count))
 
     def _draw_speed_factor(self) -> float:
         return self.random.lognormvariate(0, COMPUTE_SPREAD)
@@ -208,7 +208,7 @@ class FleetSimulation:
             self.apply_command(entries.Finalize(oldest.seal_index))
 
     def _run_machines(self, start_ms: int) -> None:
-        headers, passes, pending = [], [], self.state.audits.pending
+        headers, passes, has_audit = [], [], self.state.audits.has_audit
         for machine in self.machines:
             if not (machine.slot_round or machine.tasks) or start_ms < machine.offline_end_ms:
                 continue
@@ -216,11 +216,11 @@ class FleetSimulation:
                 if task is None:
                     if round_ := self.state.rounds.get(RoundNumber(machine.slot_round)):
                         headers.append(self.build_header(round_, ParticipantIndex(machine.index)))
-                elif task.contribution_id in pending:
+                elif has_audit(task.contribution_id):
                     passes.append(self.answer_audit(ParticipantIndex(machine.index), task))
                 else:
                     machine.tasks = [
-                        item for item in machine.tasks if item.contribution_id in pending
+                        item for item in machine.tasks if has_audit(item.contribution_id)
                     ]
         if headers:
             self.apply_command(entries.Accept(tuple(headers)))

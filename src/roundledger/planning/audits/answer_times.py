@@ -37,7 +37,7 @@ class AnswerPredictor:
         """
         queues = defaultdict[ParticipantIndex, list[_Job]](list)
         for key in contribution_ids:
-            audit = self._state.audits.pending[key]
+            audit = self._state.audits.get_audit(key)
             round_number = audit.round_number
             for index, assignment in audit.assignments.items():
                 queues[index].append((round_number, assignment.assigned_ms, key))
@@ -52,8 +52,8 @@ class AnswerPredictor:
         self, index: ParticipantIndex, unanswered_ids: Collection[ContributionId]
     ) -> Iterator[_Job]:
         audits = self._state.audits
-        for key in audits.queues[index]:
-            audit = audits.pending[key]
+        for key in audits.get_queue(index):
+            audit = audits.get_audit(key)
             assignment = audit.assignments[index]
             if key not in unanswered_ids and audit.is_required and assignment.is_counted:
                 yield rank_repeat(self._state, audit.round_number), assignment.assigned_ms, key
@@ -66,7 +66,7 @@ class AnswerPredictor:
         round_ms, newest = state.policy.round_ms, state.rounds[state.last_opened_round]
         execution_ms = device.duty * round_ms
         min_end_ms = time_ms - (OVERDUE_FACTOR - 1) * execution_ms - OVERDUE_DELAY * round_ms
-        has_slot = device.is_host and not newest.is_sealed and index not in newest.contributions
+        has_slot = device.is_host and not newest.is_sealed and not newest.has_contribution(index)
         answer_ms = state.participants[index].audits.answer_ms or 0
         end_ms: float = max(answer_ms, self._acceptance_times_ms.get(index, 0))
         for round_number, assigned_ms, key in jobs:

@@ -81,8 +81,8 @@ class AuditorTracker:
 
     def _build_timers(self) -> list[tuple[int, ContributionId, ParticipantIndex]]:
         return sorted(
-            (item.assigned_ms + self._state.policy.audit_timeout_ms, contribution_id, index)
-            for contribution_id, audit in self._state.audits.pending.items()
+            (item.assigned_ms + self._state.policy.audit_timeout_ms, audit.contribution_id, index)
+            for audit in self._state.audits.iterate_audits()
             for index, item in audit.assignments.items()
         )
 
@@ -153,7 +153,7 @@ class AuditorTracker:
 
     def count_required(self, auditor_index: ParticipantIndex, last_round: int) -> int:
         audits = self._state.audits
-        queue = map(audits.pending.__getitem__, audits.queues.get(auditor_index, ()))
+        queue = audits.iterate_queue(auditor_index)
         return sum(
             audit.is_required
             and audit.assignments[auditor_index].is_counted
@@ -165,7 +165,7 @@ class AuditorTracker:
         audits, ready = self._state.audits, self._state.audits.pool.ready
 
         def is_busy(index: ParticipantIndex) -> bool:
-            queue = map(audits.pending.__getitem__, audits.queues.get(index, ()))
+            queue = audits.iterate_queue(index)
             return any(item.is_required and item.assignments[index].is_counted for item in queue)
 
         busy = map(is_busy, ready)
@@ -206,7 +206,7 @@ class AuditorTracker:
             min_age = max(min_age, state.policy.backlog_bound - BACKLOG_MARGIN)
         return (
             audit.contribution_id in round_.audits.backlog_ids
-            and len(round_.audits.backlog_ids) <= share * len(round_.contributions)
+            and len(round_.audits.backlog_ids) <= share * round_.contribution_count
             and state.last_opened_round - audit.round_number >= min_age
             and is_fully_audited(state, round_)
         )
@@ -216,7 +216,7 @@ class AuditorTracker:
         is_congested = cache(self._is_congested)
         while self._timers and self._timers[0][0] <= time_ms:
             _, contribution_id, index = heapq.heappop(self._timers)
-            audit = state.audits.pending.get(contribution_id)
+            audit = state.audits.find_audit(contribution_id)
             assignment = audit.assignments.get(index) if audit else None
             if not (audit and assignment and assignment.is_counted) or assignment.is_expired:
                 continue

@@ -142,11 +142,11 @@ class IdleWork:
         self._drop_answered()
 
     def _drop_answered(self) -> None:
-        pending = self._state.audits.pending
+        has_audit = self._state.audits.has_audit
         self._unanswered = {
             key: item
             for key, item in self._unanswered.items()
-            if key in pending
+            if has_audit(key)
             and item.contribution.audits.phase is AuditPhase.PENDING
             and not item.contribution.audits.uncounted_indexes
         }
@@ -154,15 +154,15 @@ class IdleWork:
     def _is_available(self, auditor_index: ParticipantIndex) -> bool:
         """Return whether the auditor has no audit that is more urgent than a spare."""
         audits = self._state.audits
-        for contribution_id in audits.queues.get(auditor_index, ()):
-            audit = audits.pending[contribution_id]
+        for contribution_id in audits.get_queue(auditor_index):
+            audit = audits.get_audit(contribution_id)
             if audit.is_required and audit.assignments[auditor_index].kind is not DrawKind.SPARE:
                 return False
         return auditor_index in self._live_indexes and auditor_index in audits.pool.ready
 
     def _has_slot(self, auditor_index: ParticipantIndex, round_: Round) -> bool:
         """Return whether the auditor is absent from `round_`, or computes its own slot first."""
-        return self._devices[auditor_index].is_host and auditor_index not in round_.contributions
+        return self._devices[auditor_index].is_host and not round_.has_contribution(auditor_index)
 
     def _take_auditor(
         self, contribution: Contribution, kind: DrawKind, indexes: list[ParticipantIndex]
@@ -188,7 +188,7 @@ class IdleWork:
         overdue_answer_ms = time_ms + OVERDUE_ANSWER_DELAY * round_ms
 
         def compute_gain_ms(key: ContributionId, auditor_index: ParticipantIndex) -> float:
-            round_ = state.rounds[state.audits.pending[key].round_number]
+            round_ = state.rounds[state.audits.get_audit(key).round_number]
             harmless_ms = round_.deadline_ms - VERDICT_DELAY * round_ms
             delay_ms = (self._devices[auditor_index].duty + TRANSFER_DELAY) * round_ms
             answer_ms = answer_times_ms.get(key, overdue_answer_ms)
@@ -197,7 +197,7 @@ class IdleWork:
         # By round number. These hosts can start such an audit at once.
         candidates: dict[int, list[ParticipantIndex]] = {}
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
-        assigned_ids = (key for key in self._unanswered if state.audits.pending[key].assignments)
+        assigned_ids = (key for key in self._unanswered if state.audits.get_audit(key).assignments)
         ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in assigned_ids)
         for _, key in takewhile(lambda pair: -pair[0] >= MIN_GAIN * round_ms, ranking):
             item = self._unanswered[key]
@@ -224,7 +224,7 @@ class IdleWork:
         host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
         max_count = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
         idle = [
-            i for i in available if i not in state.audits.queues and counts[i] < max(1, max_count)
+            i for i in available if not state.audits.get_queue(i) and counts[i] < max(1, max_count)
         ]
         if not (newest := state.rounds[state.last_opened_round]).has_roster:
             idle = [index for index in idle if not self._has_slot(index, newest)]
@@ -233,7 +233,7 @@ class IdleWork:
         while idle and self._unrepeated:
             _, round_number, host_index = heapq.heappop(self._unrepeated)
             round_ = state.rounds.get(round_number)
-            contribution = round_.contributions.get(host_index) if round_ else None
+            contribution = round_.find_contribution(host_index) if round_ else None
             if contribution and (draw := self._take_auditor(contribution, DrawKind.SPARE, idle)):
                 counts.update(draw.auditor_indexes)
                 yield draw
@@ -246,14 +246,14 @@ class IdleWork:
         state, pool = self._state, self._state.audits.pool
         unmeasured = (i for i in self._idle_hosts if not self._tracker.is_measured(i))
         candidates = dict.fromkeys((*pool.lapsed, *unmeasured))
-        indexes = [i for i in candidates if i in pool.online and i not in state.audits.queues]
-        rounds = (round_ for round_ in reversed(state.rounds.values()) if round_.contributions)
+        indexes = [i for i in candidates if i in pool.online and not state.audits.get_queue(i)]
+        rounds = (round_ for round_ in reversed(state.rounds.values()) if round_.contribution_count)
         if not indexes or (round_ := next(rounds, None)) is None:
             return
-        contributions = list(round_.contributions.values())
+        contributions = list(round_.iterate_contributions())
         # A key may be barred from the whole newest round, and be the only one for an older audit.
         waiting = [
-            state.get_audited_contribution(state.audits.pending[key])
+            state.get_audited_contribution(state.audits.get_audit(key))
             for key in islice(state.audits.unassigned_ids, MAX_TRIAL_COUNT)
         ]
         for index in indexes:

@@ -36,7 +36,7 @@ class _LatestWork:
         if uncovered.is_substituted:
             latest = self._substituted_by_executor[executor_index]
         else:
-            slots = (item.contributions.get(executor_index) for item in self._drawn_rounds[::-1])
+            slots = (item.find_contribution(executor_index) for item in self._drawn_rounds[::-1])
             latest = next(item for item in slots if item and not item.is_substituted)
         return latest if latest.accept_index > uncovered.accept_index else uncovered
 
@@ -79,7 +79,7 @@ def iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Contr
         is_accused = contribution.header.executor_index in accused
         return not (is_accused or contribution.contribution_id in pending_ids)
 
-    for audit in state.audits.pending.values():
+    for audit in state.audits.iterate_audits():
         if audit.is_required:
             expect_pass(state.get_audited_contribution(audit))
     accused = {dispute.header.executor_index for dispute in state.disputes}

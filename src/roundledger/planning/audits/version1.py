@@ -88,7 +88,7 @@ def _adds_referee_audit(
     return live_auditors != logged_auditors and any(
         needs_referee(state, audit, live_auditors, time_ms)
         and not needs_referee(state, audit, logged_auditors, time_ms)
-        for audit in state.audits.pending.values()
+        for audit in state.audits.iterate_audits()
     )
 
 
@@ -113,7 +113,7 @@ def plan_audits(
     moved_audits = list_due_audits(state, capacities.keys(), time_ms, max_count + 1)
     if len(moved_audits) > max_count:
         return AssignOldestAudits(_list_capacity_changes(state, capacities), (), (), max_count)
-    required_audits = [audit for audit in state.audits.pending.values() if audit.is_required]
+    required_audits = [audit for audit in state.audits.iterate_audits() if audit.is_required]
     if capacities:
         coverage_count = count_free_capacities(required_audits, capacities).total()
     else:
@@ -125,7 +125,7 @@ def plan_audits(
 
     # During re-derivation, auditors' cores are better spent on substituting.
     is_rederiving = state.head_round + 1 < state.last_opened_round
-    idle_count = count_free_capacities(state.audits.pending.values(), capacities).total()
+    idle_count = count_free_capacities(state.audits.iterate_audits(), capacities).total()
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
     if not (
@@ -166,10 +166,10 @@ class SealDrawPlanner(AuditPlanner):
         return find_standing_blocker(self._state, round_) or find_abandoned_dispute(round_)
 
     def iterate_deadlines_ms(self) -> Iterator[int]:
-        return (audit.deadline_ms for audit in self._state.audits.pending.values())
+        return (audit.deadline_ms for audit in self._state.audits.iterate_audits())
 
     def iterate_takeovers_ms(self) -> Iterator[int]:
-        audits = self._state.audits.pending.values()
+        audits = self._state.audits.iterate_audits()
         return (compute_audit_takeover_ms(self._state, item) for item in audits if item.is_required)
 
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
@@ -207,7 +207,7 @@ class SealDrawPlanner(AuditPlanner):
     ) -> dict[ParticipantIndex, int]:
         """If most auditors are silent, none lapses, so that the rest do not get every audit."""
         policy = self._state.policy
-        for audit in self._state.audits.pending.values():
+        for audit in self._state.audits.iterate_audits():
             if audit.assignees and audit.deadline_ms <= time_ms and audit.is_required:
                 index = audit.assignees[-1]
                 end_ms, length_ms = self._lapses.get(index, (0, 0))

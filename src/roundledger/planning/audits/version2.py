@@ -87,14 +87,14 @@ class AcceptanceDrawPlanner(AuditPlanner):
         return find_abandoned_dispute(round_)
 
     def iterate_deadlines_ms(self) -> Iterator[int]:
-        if self._state.audits.pending:
+        if self._state.audits.pending_count:
             yield self._last_draw_ms + self._state.policy.audit_timeout_ms
 
     def iterate_takeovers_ms(self) -> Iterator[int]:
         state, audits = self._state, self._state.audits
         if state.rounds and state.active_auditors and not audits.pool.fleet_size:
             yield compute_takeover_ms(state)
-        for audit in map(audits.pending.__getitem__, audits.unassigned_ids):
+        for audit in map(audits.get_audit, audits.unassigned_ids):
             if audit.is_required and audit.assignments:
                 yield compute_takeover_ms(state, audit.last_assigned_ms)
 
@@ -151,8 +151,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
     def _iterate_sampled(self) -> Iterator[_Selected]:
         for round_ in self._state.rounds.values():
             for host_index in round_.audits.undrawn_hosts:
-                if self._dealer.is_sampled(round_, round_.contributions[host_index]):
-                    yield round_.contributions[host_index], AuditReason.SAMPLE
+                if self._dealer.is_sampled(round_, round_.get_contribution(host_index)):
+                    yield round_.get_contribution(host_index), AuditReason.SAMPLE
             if needs_seal_sample(round_):
                 yield self._dealer.draw_seal_sample(round_), AuditReason.SAMPLE
 
@@ -168,10 +168,10 @@ class AcceptanceDrawPlanner(AuditPlanner):
     def _iterate_counted_draws(
         self, time_ms: int, selected: list[_Selected], free_counts: Counter[ParticipantIndex]
     ) -> Iterator[Draw]:
-        state, pending = self._state, self._state.audits.pending
+        state = self._state
         if is_pool_depleted(state.audits.pool):
             return
-        unassigned = map(pending.__getitem__, state.audits.unassigned_ids)
+        unassigned = map(state.audits.get_audit, state.audits.unassigned_ids)
         targets = [(state.get_audited_contribution(audit), audit.reason) for audit in unassigned]
         targets += (item for item in selected if item[0].audits.reason is None)
         for contribution, reason in targets:
@@ -203,8 +203,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
         shares = {} if is_pool_depleted(audits.pool) else self._dealer.get_shares()
         for index, capacity in self._limit_capacities(time_ms).items():
             if index in shares:
-                queue = audits.queues.get(index, ())
-                length = sum(counts_optional or audits.pending[key].is_required for key in queue)
+                queue = audits.get_queue(index)
+                length = sum(counts_optional or audits.get_audit(key).is_required for key in queue)
                 free_counts[index] = capacity - length
         return +free_counts
 
@@ -244,18 +244,18 @@ class AcceptanceDrawPlanner(AuditPlanner):
         }
         self._best_effort_hosts = {key: self._best_effort_hosts.get(key, []) for key in rounds}
         for seal_index, round_ in rounds.items():
-            ranking, contributions = self._best_effort_hosts[seal_index], round_.contributions
+            ranking = self._best_effort_hosts[seal_index]
             if not ranking:
                 numbers = {
                     host_index: self._dealer.compute_number(
-                        "best-effort", contributions[host_index]
+                        "best-effort", round_.get_contribution(host_index)
                     )
                     for host_index in round_.audits.unselected_hosts
                 }
                 ranking += sorted(numbers, key=numbers.__getitem__)
             while ranking:
                 if (host_index := ranking.pop()) in round_.audits.unselected_hosts:
-                    yield contributions[ParticipantIndex(host_index)]
+                    yield round_.get_contribution(ParticipantIndex(host_index))
 
 
 def _build_selection(contribution: Contribution, reason: AuditReason) -> Selection:

@@ -262,10 +262,9 @@ class LedgerView(LedgerFollower):
             or content.commit is not commit
             or len(content.struck_headers) != len(round_.struck)
         ):
-            items = round_.contributions
             content = RoundContent(
                 commit,
-                tuple(items[i].signed_header for i in sorted(items)),
+                tuple(item.signed_header for item in round_.list_ordered_contributions()),
                 round_.base_digest,
                 round_.base.commit,
                 tuple(item.signed_header for item in round_.struck.values()),

@@ -84,7 +84,7 @@ def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:
     min_late_count = max(
         MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
     )
-    for audit in state.audits.pending.values():
+    for audit in state.audits.iterate_audits():
         if len(audit.assignees or audit.assignments) < min_late_count:
             continue
         late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
@@ -106,7 +106,7 @@ def _find_latest_passes(state: LedgerState) -> dict[int, int]:
     """Return the highest contribution id that each auditor has passed in the non-final rounds."""
     pass_ids: dict[int, int] = {}
     for round_ in state.rounds.values():
-        for contribution in round_.contributions.values():
+        for contribution in round_.iterate_contributions():
             for index in contribution.audits.auditor_indexes:
                 pass_ids[index] = max(pass_ids.get(index, 0), contribution.contribution_id)
     return pass_ids

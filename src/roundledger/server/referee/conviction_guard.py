@@ -256,7 +256,7 @@ class ConvictionGuard:
         headers = (
             contribution.header
             for round_ in state.rounds.values()
-            for contribution in round_.contributions.values()
+            for contribution in round_.iterate_contributions()
             if self._is_built_in or PHASE_RULES[contribution.audits.phase].is_verified
         )
         references = [

@@ -56,7 +56,7 @@ def list_referee_audits(state: LedgerState) -> list[Audit]:
     live_auditors, time_ms = state.audits.capacities.keys(), state.time_ms
     return [
         audit
-        for audit in state.audits.pending.values()
+        for audit in state.audits.iterate_audits()
         if needs_referee(state, audit, live_auditors, time_ms)
         or (audit.is_required and time_ms >= compute_audit_takeover_ms(state, audit))
     ]
@@ -87,7 +87,7 @@ def list_due_audits(
             and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
-    return list(islice(filter(is_due, state.audits.pending.values()), max_count))
+    return list(islice(filter(is_due, state.audits.iterate_audits()), max_count))
 
 
 def count_free_capacities(
@@ -152,7 +152,7 @@ def assign_audits(
             _assign_audit(state, audit, capacities.keys())
     if not balanced_audits:
         return
-    required_audits = (audit for audit in state.audits.pending.values() if audit.is_required)
+    required_audits = (audit for audit in state.audits.iterate_audits() if audit.is_required)
     free_capacities = count_free_capacities(required_audits, capacities)
     for audit in balanced_audits:
         auditor_index = _assign_audit(state, audit, free_capacities.keys())

@@ -19,15 +19,17 @@ def compute_sample_size(contribution_count: int, sample_ppm: int) -> int:
 
 def _draw_sample(state: LedgerState, round_: Round) -> None:
     """Give new work a sample of its own, then top up the round's sample to its full size."""
-    contributions, sample_ppm = round_.contributions, round_.audits.policy.sample_ppm
+    hosts, sample_ppm = round_.get_filled_hosts(), round_.audits.policy.sample_ppm
     ranking = sorted(
-        contributions,
+        hosts,
         key=lambda host: draw_number(
             state, state.audits.beacon_value, "sample", round_.round_number, host
         ),
     )
     new_hosts = [
-        host for host in ranking if contributions[host].accept_index > round_.audits.draw_index
+        host
+        for host in ranking
+        if round_.get_contribution(host).accept_index > round_.audits.draw_index
     ]
     round_.audits.beacon_value, round_.audits.draw_index = (
         state.audits.beacon_value,
@@ -38,13 +40,15 @@ def _draw_sample(state: LedgerState, round_: Round) -> None:
     for host in new_hosts[: compute_sample_size(len(new_hosts), sample_ppm)]:
         select_contribution(state, round_, host, AuditReason.SAMPLE)
     unsampled = [
-        host for host in ranking if contributions[host].audits.reason != AuditReason.SAMPLE
+        host
+        for host in ranking
+        if round_.get_contribution(host).audits.reason != AuditReason.SAMPLE
     ]
     missing_count = compute_sample_size(len(ranking), sample_ppm) - len(ranking) + len(unsampled)
     for host in unsampled[: max(0, missing_count)]:
         select_contribution(state, round_, host, AuditReason.SAMPLE)
     round_.audits.unselected_hosts = {
-        host: None for host in unsampled if contributions[host].audits.reason is None
+        host: None for host in unsampled if round_.get_contribution(host).audits.reason is None
     }
 
 
@@ -77,5 +81,5 @@ def select_targets(state: LedgerState, targets: Sequence[AuditTarget], reason: A
     """Skips targets that a rollback removed after the leader had chosen them."""
     for target in targets:
         round_ = state.rounds.get(target.round_number)
-        if round_ and round_.audits.is_sample_drawn and target.host_index in round_.contributions:
+        if round_ and round_.audits.is_sample_drawn and round_.has_contribution(target.host_index):
             select_contribution(state, round_, target.host_index, reason)

@@ -114,7 +114,7 @@ class Deriver:
                 await self._prepare_candidate(newest, round_, round_.seal_index)
             return
         for round_ in state.open_rounds:
-            if round_.contributions and not (self._next_memory or self.candidates):
+            if round_.contribution_count and not (self._next_memory or self.candidates):
                 sizes = self._stripe.recipe, self._stripe.parameter_count
                 self._next_memory = await asyncio.to_thread(StateMemory, *sizes)
             # A round that a rollback left nearly complete takes no memory until its turn.

@@ -36,7 +36,7 @@ class RoundSums:
 
     async def finish_sum(self, round_: Round) -> StripeSum | None:
         """Return the sum of a sealed, non-final round, or None while updates are missing."""
-        digests = [item.header.update_digest for item in round_.contributions.values()]
+        digests = round_.list_update_digests()
         if digests and not self._store.holds_updates(round_):
             await self.add_arrivals(round_)
             return None
@@ -111,7 +111,7 @@ class RoundSums:
         number = round_.round_number
         running = self._running_sums.get(number)
         if running is None or running.base_digest != round_.base_digest:
-            stored = await self._states.sums.load_sum(number) if round_.contributions else None
+            stored = await self._states.sums.load_sum(number) if round_.contribution_count else None
             running = self._running_sums[number] = self._create_running_sum(round_, stored)
         return running
 
@@ -119,7 +119,7 @@ class RoundSums:
         """Start from `stored` if the round has kept most of its updates through a rollback."""
         kept: Counter[Digest] = Counter()
         if stored:
-            current = Counter(item.header.update_digest for item in round_.contributions.values())
+            current = Counter(round_.list_update_digests())
             kept = current & stored.update_digests
         is_reusable = stored and 2 * kept.total() > stored.commit.update_count
         # The first member of the round's rotation needs every update again, for the screens.

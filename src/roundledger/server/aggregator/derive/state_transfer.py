@@ -149,7 +149,7 @@ class StateTransfer:
         if round_ := state.rounds.get(RoundNumber(round_number)):
             if stored_seal_index == round_.seal_index or store.holds_updates(round_):
                 return 0
-            update_count = len(round_.contributions)
+            update_count = round_.contribution_count
         else:
             index = await store.history.find_index(round_number)
             if not self._states.needs_updates(round_number) or (

@@ -145,7 +145,7 @@ class EquivocationDetector:
             self._epoch = state.epoch
             for round_ in state.rounds.values():
                 if round_.phase is Phase.ABANDONED:
-                    headers = [item.signed_header for item in round_.contributions.values()]
+                    headers = round_.list_signed_headers()
                     self.add_headers(headers, is_settled=True)
 
     def _is_fillable(self, header: Header) -> bool:

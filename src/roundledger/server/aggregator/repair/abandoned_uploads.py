@@ -39,7 +39,7 @@ class AbandonedUploadCollector:
             if rounds.holds(number, digest)
         }
         if digests:
-            items = *round_.contributions.values(), *round_.struck.values()
+            items = *round_.iterate_contributions(), *round_.struck.values()
             digests.difference_update(
                 (item.header.update_digest for item in items),
                 (item.header.body.update_digest for item in self._pending.updates.values()),

@@ -79,7 +79,7 @@ class OpenRoundRepairer:
         digests.update(item.header.update_digest for item in round_.struck.values())
         digests -= store.catalog.irreproducible_digests
         if round_.phase is not Phase.ABANDONED and not store.holds_updates(round_):
-            digests.update(item.header.update_digest for item in round_.contributions.values())
+            digests.update(round_.list_update_digests())
         return (
             all(store.rounds.holds(number, digest) for digest in digests)
             and number not in store.rounds.suspect_rounds
@@ -177,7 +177,7 @@ class OpenRoundRepairer:
             return
         accepted = (
             item.signed_header
-            for item in round_.contributions.values()
+            for item in round_.iterate_contributions()
             if item.accept_index <= log_index
         )
         if missing := await self._restorer.copy_batch(round_.round_number, accepted):

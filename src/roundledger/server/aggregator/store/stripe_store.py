@@ -120,7 +120,7 @@ class StripeStore:
 
     def holds_updates(self, round_: Round) -> bool:
         """Return whether `round_` is sealed and all of its updates are on this disk."""
-        digests = (item.header.update_digest for item in round_.contributions.values())
+        digests = round_.list_update_digests()
         return round_.seal_index is not None and self.rounds.holds_seal(
             round_.round_number, round_.seal_index, digests
         )

@@ -25,7 +25,9 @@ from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.history_records import RoundDetails
 from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
-    get_current_contributions,
+    find_current_contribution,
+    iterate_current_contributions,
+    list_current_contributions,
     summarize_participant,
     summarize_round,
 )
@@ -99,11 +101,11 @@ class BrowsingService:
             raise NotFoundError(f"round {number} has not opened")
         if number > state.final_round:
             round_ = state.rounds[number]
-            current = get_current_contributions(round_)
+            current = list_current_contributions(round_)
             summary = self._applier.memoize(
                 ("summary", number), lambda: summarize_round(state, round_)
             )
-            slots = tuple(self._summarize_slot(current[host]) for host in sorted(current)[page])
+            slots = tuple(map(self._summarize_slot, current[page]))
             struck = round_.list_struck_contributions()[page]
             return browsing.RoundSlotsReply(
                 position, len(current), slots, summary.reexecuted_count, struck
@@ -211,9 +213,9 @@ class BrowsingService:
         rounds = self._state.rounds
         passed, pending = self._applier.memoize("audit_counts", self._count_audits)
         slots = [
-            self._summarize_slot(round_.contributions[index])
+            self._summarize_slot(contribution)
             for round_ in rounds.values()
-            if index in get_current_contributions(round_)
+            if (contribution := find_current_contribution(round_, index))
         ]
         audits = [
             browsing.AuditCounts(number, passed[number, index], pending[number, index])
@@ -231,15 +233,15 @@ class BrowsingService:
         passed = Counter(
             (number, index)
             for number, round_ in self._state.rounds.items()
-            for item in get_current_contributions(round_).values()
+            for item in iterate_current_contributions(round_)
             for index in item.audits.auditor_indexes
         )
-        audits = self._state.audits.pending.values()
+        audits = self._state.audits.iterate_audits()
         return passed, Counter((audit.round_number, audit.latest_auditor) for audit in audits)
 
     def _summarize_slot(self, contribution: Contribution) -> SlotSummary:
         header, pending_audit = contribution.header, None
-        if audit := self._state.audits.pending.get(contribution.contribution_id):
+        if audit := self._state.audits.find_audit(contribution.contribution_id):
             pending_audit = PendingAudit(audit.reason, audit.latest_auditor)
         return SlotSummary(
             round_number=header.slot.round_number,

@@ -32,7 +32,7 @@ from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
-    get_current_contributions,
+    list_current_contributions,
     summarize_participant,
     summarize_round,
 )
@@ -179,12 +179,16 @@ class ReadService:
         return self._applier.memoize(key, lambda: summarize_round(self._state, round_))
 
     def _describe_round(self, round_: Round) -> reads.RoundReply:
-        contributions = sorted(get_current_contributions(round_).items())
+        contributions = list_current_contributions(round_)
         return reads.RoundReply(
             self._state.position,
             self._summarize_round(round_),
-            tuple(contribution.signed_header for _, contribution in contributions),
-            tuple(host for host, item in contributions if is_verified(self._state, item)),
+            tuple(contribution.signed_header for contribution in contributions),
+            tuple(
+                item.header.slot.host_index
+                for item in contributions
+                if is_verified(self._state, item)
+            ),
             find_abandoned_base(self._state, round_),
             tuple(list_retained_commits(self._state, round_.round_number)),
             round_.list_struck_contributions(),

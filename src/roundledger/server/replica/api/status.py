@@ -95,7 +95,7 @@ class StatusService:
             head_checkpoint_digest=state.build_checkpoint(state.head_commit).compute_digest(),
             non_final_round_count=len(state.rounds),
             backlog_round_count=count_backlog_rounds(state),
-            pending_audit_count=len(state.audits.pending),
+            pending_audit_count=state.audits.pending_count,
             open_dispute_count=len(state.disputes),
             host_count=len(state.active_hosts),
             auditor_count=len(state.active_auditors),

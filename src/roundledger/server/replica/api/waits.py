@@ -32,9 +32,7 @@ def iterate_causes(
 ) -> Iterator[str]:
     if code in _HOST_CODES and (round_ := state.current_round):
         expected_hosts = round_.host_indexes if round_.has_roster else state.active_hosts
-        yield from _describe_awaited(
-            "hosts", expected_hosts - round_.contributions.keys(), presence
-        )
+        yield from _describe_awaited("hosts", expected_hosts - round_.get_filled_hosts(), presence)
         if len(state.active_hosts) < state.policy.min_contributions:
             yield f"the run has only {len(state.active_hosts)} enrolled hosts; invite more"
     if code in _AUDIT_CODES:
@@ -66,7 +64,7 @@ def _describe_auditors(state: LedgerState, presence: PresenceTable) -> Iterator[
     elif presence.is_known and not auditors & presence.auditing_indexes:
         yield f"no auditor is online and auditing (enrolled: {_format_indexes(auditors)})"
     else:
-        audits = [audit for audit in state.audits.pending.values() if audit.is_required]
+        audits = [audit for audit in state.audits.iterate_audits() if audit.is_required]
         first_round = min((audit.round_number for audit in audits), default=0)
         assignees = {audit.latest_auditor for audit in audits if audit.round_number == first_round}
         yield from _describe_awaited("auditors", auditors & assignees, presence)

@@ -91,7 +91,7 @@ class PendingHeaders:
         admission = judge_upload(self._state, signed_header)
         if admission is Admission.EQUIVOCATION:
             slot = signed_header.body.slot
-            accepted = self._state.rounds[slot.round_number].contributions[slot.host_index]
+            accepted = self._state.rounds[slot.round_number].get_contribution(slot.host_index)
             self._add_equivocation(accepted.signed_header, signed_header)
         return admission
 

@@ -11,7 +11,7 @@ import msgspec
 
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.pardons import precedes_pardon
-from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.state import LedgerState
 from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
@@ -28,7 +28,7 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
-from roundledger.protocol.identifiers import ContributionId, LogIndex, ParticipantIndex, RoundNumber
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
@@ -200,7 +200,7 @@ class Planner:
         """Headers wait for others only while the round could not seal, with or without them."""
         state, round_, interval_ms = self._state, self._state.open_round, 0
         if round_ and not round_.has_roster:
-            header_count = len(round_.contributions) + self._headers.count_unjudged()
+            header_count = round_.contribution_count + self._headers.count_unjudged()
             if header_count < len(state.active_hosts):
                 remaining_ms = round_.deadline_ms - self.clock.time_ms
                 interval_ms = int(remaining_ms * ACCEPT_INTERVAL_FRACTION)
@@ -216,7 +216,7 @@ class Planner:
         state = self._state
         is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
         for open_round in state.open_rounds:
-            round_ = _predict_round(open_round, accepted)
+            round_ = open_round.predict_acceptance(accepted)
             # During the grace period, a round seals only if it is complete.
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
             if blocker := self._thin_rounds.find_seal_blocker(
@@ -300,22 +300,6 @@ class Planner:
             self._audits.iterate_takeovers_ms(),
         )
         return any(deadline_ms > state.time_ms for deadline_ms in deadlines_ms)
-
-
-def _predict_round(round_: Round, accepted: Sequence[SignedHeader]) -> Round:
-    """Return `round_` with the slots of the admissible headers `accepted` filled."""
-    filled = {
-        header.body.slot.host_index: Contribution(ContributionId(0), header, LogIndex(0))
-        for header in accepted
-        if header.body.slot.round_number == round_.round_number
-    }
-    if not filled:
-        return round_
-    return msgspec.structs.replace(
-        round_,
-        contributions=round_.contributions | filled,
-        host_indexes=round_.host_indexes.union(filled),
-    )
 
 
 def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:

@@ -1,5 +1,7 @@
 """The public summaries of rounds and participants."""
 
+from collections.abc import Collection
+
 from roundledger.ledger.audits.standing import is_verified
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
@@ -40,13 +42,26 @@ def build_summary(
     )
 
 
-def get_current_contributions(round_: Round) -> dict[ParticipantIndex, Contribution]:
+def shows_contributions(round_: Round) -> bool:
     """Those that an abandoned round still holds belong to the old lineage."""
-    return {} if round_.phase is Phase.ABANDONED else round_.contributions
+    return round_.phase is not Phase.ABANDONED
+
+
+def iterate_current_contributions(round_: Round) -> Collection[Contribution]:
+    return round_.iterate_contributions() if shows_contributions(round_) else ()
+
+
+def list_current_contributions(round_: Round) -> list[Contribution]:
+    """In order of host index."""
+    return round_.list_ordered_contributions() if shows_contributions(round_) else []
+
+
+def find_current_contribution(round_: Round, host_index: ParticipantIndex) -> Contribution | None:
+    return round_.find_contribution(host_index) if shows_contributions(round_) else None
 
 
 def summarize_round(state: LedgerState, round_: Round) -> RoundSummary:
-    contributions = get_current_contributions(round_).values()
+    contributions = iterate_current_contributions(round_)
     return build_summary(
         round_.round_number,
         round_.base_digest,
