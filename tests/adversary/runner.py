@@ -20,6 +20,7 @@ from tests.cluster.support import SYNTHETIC_TRAINING, start_test_run
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.commands import TIMEOUT_SECONDS
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT, build_test_run
 
 
@@ -131,21 +132,21 @@ class _Director:
             )
 
         return all(
-            (index in state.convictions or not party.offences)
+            (index in get_convictions(state) or not party.offences)
             and all(is_refused(index, *refusal) for refusal in party.refusals.items())
             for index, party in self._parties.items()
         )
 
     def _check_convictions(self, state):
-        assert state.convictions.keys() == {
+        assert get_convictions(state).keys() == {
             key for key, item in self._parties.items() if item.offences
         }
-        for index, conviction in state.convictions.items():
+        for index, conviction in get_convictions(state).items():
             party = self._parties[index]
             # Another cheater's conviction strikes a slot that this one faked as its substitute,
             # and the referee's check of that slot can precede this one's dispute.
             host_index = conviction.slot.host_index
-            host_conviction = state.convictions.get(host_index)
+            host_conviction = get_convictions(state).get(host_index)
             is_struck = host_conviction and host_conviction.log_index < conviction.log_index
             if is_struck and conviction.offence is Offence.FALSE_HEADER:
                 continue
@@ -165,7 +166,9 @@ def _get_roles(party):
 
 def _replay_attack(attack, export_directory, final_fake_count):
     report = replay_export(export_directory, reexecute=not final_fake_count)
-    assert len(report.convictions) == sum(bool(party.offences) for party in attack.parties.values())
+    convictions = (*report.convictions, *(item.conviction for item in report.pardons))
+    offenders = {item.participant_index for item in convictions}
+    assert len(offenders) == sum(bool(party.offences) for party in attack.parties.values())
     assert len(report.advisories) == final_fake_count
     return report
 

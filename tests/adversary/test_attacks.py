@@ -24,6 +24,7 @@ from roundledger.owner.settings import AuditSettings, TrainingSettings
 from roundledger.protocol.history import Offence
 from tests.adversary.runner import Attack, Party, play_in_simulation, play_on_processes
 from tests.client.scenarios import SMALL_DECODER
+from tests.support.convictions import get_convictions
 
 # It sets the round rate.
 HONEST_HOST = Party((behaviors.Straggle(100),))
@@ -100,8 +101,8 @@ DISPUTE_TACTICS = Attack(
         17: build_false_challenger(AuditHost(2)),
         **dict.fromkeys(range(18, 43), build_false_challenger(AuditHost(0), StaySilent())),
         **dict.fromkeys(range(43, 68), build_false_challenger(AuditHost(2))),
-        68: build_auditor(lambda state: state.convictions.keys() >= DISPUTE_LOSERS),
-        69: build_auditor(lambda state: state.convictions.keys() >= DISPUTE_LOSERS),
+        68: build_auditor(lambda state: get_convictions(state).keys() >= DISPUTE_LOSERS),
+        69: build_auditor(lambda state: get_convictions(state).keys() >= DISPUTE_LOSERS),
     },
     SPARSE_AUDITS,
     SHORT_MOVES,
@@ -134,11 +135,11 @@ AUDITOR_TACTICS = Attack(
             (behaviors.PassFakes(),), "auditor", has_rederived_round_two, (Offence.FALSE_PASS,)
         ),
         # 4 to 6 answer no repeat of a pass of 7, so the referee runs them.
-        8: build_auditor(lambda state: 7 in state.convictions),
+        8: build_auditor(lambda state: 7 in get_convictions(state)),
         9: Party(
             (behaviors.ResendPasses(request_count=1, interval_ms=200),),
             "auditor",
-            lambda state: 7 in state.convictions,
+            lambda state: 7 in get_convictions(state),
         ),
     },
     AuditSettings(audit_rate=1, repeat_rate=1, screen_count=0),
@@ -168,7 +169,7 @@ FORGED_MESSAGES = Attack(
         8: Party((CorruptOperation(timing="as_substitute"),), "challenger", offences=FALSE_RESULT),
         9: build_auditor(lambda state: state.revocations),
         10: build_auditor(lambda state: state.revocations),
-        11: build_auditor(lambda state: 8 in state.convictions),
+        11: build_auditor(lambda state: 8 in get_convictions(state)),
     },
     SPARSE_AUDITS,
     SHORT_MOVES,

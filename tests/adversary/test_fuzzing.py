@@ -21,6 +21,7 @@ from roundledger.storage.settings_files import read_settings
 from roundledger.verify.export import export_run
 from tests.client.scenarios import build_decoder_recipe, create_cluster, start_auditors
 from tests.network import support
+from tests.support.convictions import get_convictions
 from tests.support.mutation import mutate_message, splice_bytes
 
 CHEATER = 2
@@ -77,7 +78,7 @@ def test_mutated_call_gets_a_typed_answer_and_convicts_nobody(recorded_run, data
         # A long poll would otherwise run the cluster for its whole wait.
         call = asyncio.wait_for(cluster.nodes[node_name].service.dispatch(endpoint, mutated), 0.05)
         cluster.loop.run_until_complete(call)
-    assert list(cluster.observer.state.convictions) == [CHEATER]
+    assert list(get_convictions(cluster.observer.state)) == [CHEATER]
 
 
 async def exchange_bytes(port, data):

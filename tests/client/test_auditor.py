@@ -30,6 +30,7 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 
@@ -129,10 +130,12 @@ def test_repeat_by_an_honest_auditor_convicts_a_colluder():
             cluster.start_participant(index, behaviors=behaviors, is_host=False, is_auditor=True)
         cluster.start_participant(0, behaviors=[CorruptOperation(0, 0)])
         cluster.start_participant(1)
-        state = await cluster.wait_for_state(lambda state: state.convictions)
+        state = await cluster.wait_for_state(lambda state: get_convictions(state))
         assert cluster.list_events(ChallengeOpened, honest_index)
-        conviction = state.convictions.get(colluder_index)
-        return conviction and conviction.offence is Offence.FALSE_PASS and 0 in state.convictions
+        conviction = get_convictions(state).get(colluder_index)
+        return (
+            conviction and conviction.offence is Offence.FALSE_PASS and 0 in get_convictions(state)
+        )
 
     clusters = (create_cluster(seed, start_host_count=2, audit=audit_policy) for seed in range(20))
     assert any(cluster.loop.run(run_scenario(cluster)) for cluster in clusters)
@@ -149,7 +152,7 @@ def test_challenge_of_choice_against_a_final_round_appends_an_advisory():
             cluster.start_participant(index)
         cluster.start_participant(11, behaviors=[CorruptOperation(first_round=2, last_round=2)])
         state = await cluster.wait_for_state(lambda state: state.final_round == 2)
-        assert not state.convictions
+        assert not get_convictions(state)
         assert await auditor.audit_contribution(2, 0)
         with pytest.raises(NotFoundError, match="no contribution of host 50"):
             await auditor.audit_contribution(2, 50)
@@ -157,7 +160,7 @@ def test_challenge_of_choice_against_a_final_round_appends_an_advisory():
         return await cluster.wait_for_state(lambda state: state.advisories)
 
     state = cluster.loop.run(run_scenario())
-    assert list(state.convictions) == [11]
+    assert list(get_convictions(state)) == [11]
     assert [advisory.slot.round_number for advisory in state.advisories] == [2]
 
 

@@ -29,6 +29,7 @@ from tests.client.scenarios import (
 )
 from tests.simulation.cluster import format_participant_name
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 
 
 def test_honest_hosts_finalize_every_round_with_few_requests():
@@ -88,7 +89,7 @@ def test_rollback_keeps_every_honest_slot_and_uses_substitutes(stripe_count):
         assert await cluster.observer.count_finalized(fakes) == 0
 
     cluster.loop.run(run_scenario())
-    (conviction,) = cluster.observer.state.convictions.values()
+    (conviction,) = get_convictions(cluster.observer.state).values()
     assert (conviction.participant_index, conviction.offence) == (4, Offence.FALSE_OPERATION)
     assert cluster.list_events(ParticipantEnded, 4) == [ParticipantEnded(Departure.CONVICTED)]
     assert_final_lineage(cluster, [range(4)] * 3 + [range(3)] * 3)

@@ -15,11 +15,12 @@ from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Slot
 from roundledger.training.execution import Progress
+from tests.ledger.script import build_header
 from tests.simulation.loop import SimulatedLoop
 
 
 def build_task(round_number, reason=AuditReason.SAMPLE):
-    header = SimpleNamespace(body=SimpleNamespace(slot=Slot(round_number, bytes(32), 1)))
+    header = build_header(Slot(round_number, bytes(32), 1), 1)
     return AuditTask(round_number, reason, header, ())
 
 

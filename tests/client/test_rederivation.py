@@ -5,6 +5,7 @@ from roundledger.harness.behaviors import Equivocate
 from roundledger.protocol.api.stripes import GET_DELTA, GET_WEIGHTS
 from roundledger.protocol.manifest import PolicyV2, Rederivation
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
+from tests.support.convictions import get_convictions
 
 
 def test_host_loads_the_new_lineage_before_the_next_round_opens():
@@ -32,7 +33,7 @@ def test_host_loads_the_new_lineage_before_the_next_round_opens():
         return await wait_for_completion(cluster)
 
     state = cluster.loop.run(run_scenario())
-    assert (list(state.convictions), state.epoch) == ([0], 1)
+    assert (list(get_convictions(state)), state.epoch) == ([0], 1)
     assert len(cluster.list_events(HeaderSigned, 1)) == 3
     assert (2, 1) in downloads
     assert (3, 1) not in downloads

@@ -21,6 +21,7 @@ from roundledger.protocol.rpc import Service
 from roundledger.protocol.takedowns import ChunkRange
 from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluster
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 
 
 class RestorableRun:
@@ -65,10 +66,10 @@ class RestorableRun:
         def is_decided(state):
             participant = state.participants.get(participant_index)
             is_credited = participant and participant.credited_round_count >= round_count
-            return is_credited or state.convictions
+            return is_credited or get_convictions(state)
 
         state = await self.cluster.wait_for_state(is_decided, timeout_ms=15 * ROUND_MS)
-        assert not state.convictions
+        assert not get_convictions(state)
 
 
 def test_participants_continue_on_a_shorter_ledger_and_enroll_again():
@@ -191,7 +192,7 @@ def test_aggregator_that_starts_late_does_not_submit_the_uploads_of_a_lost_histo
         await asyncio.sleep(ROUND_MS / 1000)
         cluster.start_participant(0)
         state = await cluster.wait_for_state(lambda s: s.head_round >= 6 or s.convictions)
-        assert not state.convictions
+        assert not get_convictions(state)
 
     cluster.loop.run(run_scenario())
 
@@ -282,7 +283,7 @@ def test_lagging_follower_does_not_stay_on_wrongly_restored_replicas(
         cluster.kill_process("aggregator-1")  # Finality now needs the lagging node.
         last_round = cluster.nodes["replica-0"].state.head_round + 2
         state = await cluster.wait_for_state(lambda state: state.final_round >= last_round)
-        assert not state.convictions
+        assert not get_convictions(state)
 
     cluster.loop.run(run_scenario())
 

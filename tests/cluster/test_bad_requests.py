@@ -23,6 +23,7 @@ from roundledger.protocol.versions import PROTOCOL_VERSION
 from tests.client.scenarios import assert_final_lineage
 from tests.cluster.support import start_test_run
 from tests.network.support import build_request, send_raw_request
+from tests.support.convictions import get_convictions
 from tests.support.manual_host import build_unauthorized_requests
 
 HEADERS = {VERSION_HEADER: PROTOCOL_VERSION}
@@ -116,7 +117,7 @@ async def run_bad_requests(path):
         await test_run.retry_call("replica-0", SUBMIT_ORDER, OrderRequest(revocation))
         await test_run.start_auditors(2)
         state = await test_run.wait_for_state(lambda state: state.is_run_complete)
-    assert not state.convictions
+    assert not get_convictions(state)
     assert_final_lineage(test_run, [[honest_host.index, host.index]])
 
 

@@ -13,6 +13,7 @@ from roundledger.protocol.history import Offence
 from roundledger.protocol.replies import UnavailableError
 from tests.client.scenarios import assert_final_lineage
 from tests.cluster.support import DECODER_TRAINING, IS_FULL_SIZE, REPLICA_COUNT, start_test_run
+from tests.support.convictions import get_convictions
 
 AGGREGATOR_NAMES = ("aggregator-0", "aggregator-1", "aggregator-2")
 MINORITY_NAMES = ("replica-0", "aggregator-0")
@@ -48,12 +49,12 @@ async def run_partition(path, restarts_minority):
             for name in AGGREGATOR_NAMES[1:]:
                 await upload_until_accepted(test_run, name, host)
         await test_run.wait_for_state(lambda state: state.head_round == 1)
-        assert (state.head_commit.contribution_count, state.convictions) == (3, {})
+        assert (state.head_commit.contribution_count, get_convictions(state)) == (3, {})
 
         if restarts_minority:
             cluster.restart_nodes(*MINORITY_NAMES)
         cluster.links.heal()
-        await test_run.wait_for_state(lambda state: state.convictions)
+        await test_run.wait_for_state(lambda state: get_convictions(state))
         await test_run.fleet.resume_participants([auditor_index])
         await test_run.wait_for_state(lambda state: state.is_run_complete)
         for name in AGGREGATOR_NAMES:
@@ -62,7 +63,7 @@ async def run_partition(path, restarts_minority):
             assert reply.status == ContributionStatus.FINAL
         credit = await test_run.connection.fetch_participant(retrier.index)
     assert credit.credited_round_count == 1
-    offences = {index: conviction.offence for index, conviction in state.convictions.items()}
+    offences = {index: conviction.offence for index, conviction in get_convictions(state).items()}
     assert offences == {equivocator.index: Offence.EQUIVOCATION}
     assert_final_lineage(test_run, [[retrier.index, other_host.index]])
 

@@ -7,6 +7,7 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.cluster.support import IS_FULL_SIZE, TIMEOUT_SECONDS, start_test_run
+from tests.support.convictions import get_convictions
 
 HOST_COUNT = 600 if IS_FULL_SIZE else 8
 LEAKED_NAME = "replica-2"
@@ -33,7 +34,7 @@ async def replace_keys_under_load(directory):
             state.audits.beacon_commitment == beacon_action.commitment
             and state.audits.beacon_position
         )
-        assert not state.convictions
+        assert not get_convictions(state)
         session.observe_position(state.position)
         verified = await export_run(session, owner.run, directory / "export")
     [replacement] = verified.finalization.key_replacements

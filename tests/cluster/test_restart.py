@@ -13,6 +13,7 @@ from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from tests.client.scenarios import assert_final_lineage
 from tests.cluster import recorded_volunteer
 from tests.cluster.support import REPLICA_COUNT, SYNTHETIC_TRAINING, start_test_run
+from tests.support.convictions import get_convictions
 
 TRAINING = replace(
     SYNTHETIC_TRAINING, stripe_count=2, program_settings={"parameter_count": 2 * CHUNK_PARAMETERS}
@@ -65,7 +66,7 @@ async def run_restart(path):
         state = await test_run.wait_for_state(lambda state: state.is_run_complete)
     report = json.loads(output.splitlines()[-1])
     assert (report["outcome"], report["credited_rounds"]) == ("run_complete", 1)
-    assert state.convictions == {}
+    assert get_convictions(state) == {}
     assert_final_lineage(test_run, [[0]])
 
 

@@ -22,6 +22,7 @@ from tests.cluster.support import (
     start_test_run,
 )
 from tests.network.support import wait_until
+from tests.support.convictions import get_convictions
 
 HOST_COUNT, DEPARTED_COUNT, FAULT_ROUND = (600, 30, 40) if IS_FULL_SIZE else (8, 2, 4)
 LAST_ROUND = FAULT_ROUND + 3
@@ -112,7 +113,7 @@ async def run_late_proof(path, first_round, kills_leader):
         await readers.wait_for_epoch(1)
         new_lineage = await fetch_lineage(test_run, 1)
 
-    (conviction,), (rollback,) = state.convictions.values(), state.rollbacks
+    (conviction,), (rollback,) = get_convictions(state).values(), state.rollbacks
     assert conviction.participant_index == OFFENDER_INDEX
     assert conviction.slot.round_number == FAULT_ROUND
     abandoned_rounds = [commit.round_number for commit in rollback.abandoned]
@@ -164,7 +165,7 @@ async def run_selective_rollback(path):
         await readers.wait_for_epoch(state.epoch)
         new_lineage = await fetch_lineage(test_run, state.epoch)
 
-    assert list(state.convictions) == [OFFENDER_INDEX]
+    assert list(get_convictions(state)) == [OFFENDER_INDEX]
     rosters = [range(HOST_COUNT)] * (FAULT_ROUND - 1)
     assert_final_lineage(test_run, rosters + [range(1, HOST_COUNT)] * 4)
     # The conviction and the proof of the taint can start an epoch each.

@@ -15,6 +15,7 @@ from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 from tests.client.scenarios import SMALL_DECODER
 from tests.cluster.support import IS_FULL_SIZE, REPLICA_COUNT, start_test_run
+from tests.support.convictions import get_convictions
 
 HOST_COUNT, ROUND_COUNT = (32, 100) if IS_FULL_SIZE else (3, 4)
 # Four stripes need more parameters than `SMALL_DECODER` has.
@@ -42,7 +43,10 @@ async def train_weights(path, **changes):
             request = ObjectRead(index, ROUND_COUNT, digest)
             reply = await test_run.connection.session.call(group_names, GET_WEIGHTS, request)
             stripes.append(deserialize_weights(reply.data))
-    assert (state.lineage_contribution_count, state.convictions) == (HOST_COUNT * ROUND_COUNT, {})
+    assert (state.lineage_contribution_count, get_convictions(state)) == (
+        HOST_COUNT * ROUND_COUNT,
+        {},
+    )
     return test_run.run.manifest.recipe, Weights(digests, tuple(stripes))
 
 

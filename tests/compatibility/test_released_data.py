@@ -24,6 +24,7 @@ from roundledger.storage.settings_files import read_settings
 from tests.cluster.support import ProcessRun
 from tests.compatibility.generate import ACCUSED, DISPUTED_ROUND, EQUIVOCATOR, FORGER, VOLUNTEER
 from tests.support.commands import run_command, run_failing, run_json
+from tests.support.convictions import get_convictions
 
 
 def restore_weights(root):
@@ -108,7 +109,8 @@ async def resume_run(root, key_option, last_round, invitations, has_pardon):
             await test_run.wait_for_state(lambda state: state.is_run_complete)
         state = local_run.observer.state
         if owner.run.manifest.policy.start_host_count == 4:
-            assert set(state.convictions) == {FORGER, EQUIVOCATOR, ACCUSED}
+            assert set(get_convictions(state)) == {FORGER, EQUIVOCATOR, ACCUSED}
+            assert state.convictions.keys() >= {FORGER, EQUIVOCATOR}
             assert state.final_round >= DISPUTED_ROUND + 3
         elif has_pardon:
             assert (set(state.convictions), set(state.audits.pardons)) == ({EQUIVOCATOR}, {FORGER})
@@ -132,7 +134,8 @@ def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     assert report["final_rounds"] > last_round
     output = run_command("replay", root / "resumed").stdout
     assert f"Convicted: participant {FORGER}, for false_" in output
-    assert ("and pardoned." in output) == ("pardoned" in archive_path.name)
+    [line] = [item for item in output.splitlines() if f"Convicted: participant {FORGER}," in item]
+    assert ("and pardoned." in line) == ("pardoned" in archive_path.name)
     version = RunDirectory(root / "run").read_run().manifest.format_version
     assert (
         (root / "resumed/manifest.bin")

@@ -14,6 +14,7 @@ from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.orders import Withdraw
 from tests.client.scenarios import SMALL_DECODER
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 RUN_NAME = "<img src=x><b>run</b>"
@@ -78,7 +79,7 @@ async def check_overview(page, state):
 
 async def check_dispute_pages(page, state):
     await page.get_by_role("link", name="false operation").click()
-    operation_name = state.convictions[0].operation_name
+    operation_name = get_convictions(state)[0].operation_name
     await expect(get_section(page, "Diverging operation")).to_contain_text(operation_name)
     await expect(get_section(page, "Verdict")).to_contain_text("0 was wrong")
     await page.get_by_role("link", name="Disputes", exact=True).click()

@@ -14,6 +14,7 @@ from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettin
 from tests.client.scenarios import SMALL_DECODER
 from tests.integration.test_dashboard import get_rows, get_section
 from tests.support.commands import run_json
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 CHEATER, DEPARTING_HOST, AUDITOR, FALSE_ACCUSER = 0, 3, 4, 5
@@ -45,20 +46,20 @@ async def create_incidents(local_run):
     await start_auditor(local_run)
     await wait_for_state(lambda state: state.disputes and state.head_round >= 4)
     local_run.cluster.start_nodes("referee-0")
-    await wait_for_state(lambda state: CHEATER in state.convictions and state.final_round >= 5)
+    await wait_for_state(lambda state: CHEATER in get_convictions(state) and state.final_round >= 5)
     await start_auditor(local_run, ChallengeFalsely())
-    await wait_for_state(lambda state: FALSE_ACCUSER in state.convictions)
+    await wait_for_state(lambda state: FALSE_ACCUSER in get_convictions(state))
     await local_run.fleet.stop_participants([DEPARTING_HOST])
 
 
 async def check_incidents(page, url, state):
-    await page.goto(f"{url}/#/disputes/{state.convictions[FALSE_ACCUSER].log_index}")
+    await page.goto(f"{url}/#/disputes/{get_convictions(state)[FALSE_ACCUSER].log_index}")
     await expect(get_section(page, "Verdict")).to_contain_text(re.compile("was right|won the"))
-    await page.goto(f"{url}/#/disputes/{state.convictions[CHEATER].log_index}")
+    await page.goto(f"{url}/#/disputes/{get_convictions(state)[CHEATER].log_index}")
     await expect(get_section(page, "Verdict")).to_contain_text(
         re.compile(r"proved fake.*summed again.* rounds \d+ to \d+ recomputed")
     )
-    await page.goto(f"{url}/#/rounds/{state.convictions[CHEATER].slot.round_number}")
+    await page.goto(f"{url}/#/rounds/{get_convictions(state)[CHEATER].slot.round_number}")
     await expect(get_rows(page, "Struck contributions")).to_contain_text("proved fake")
     await expect(get_section(page, "Rollbacks")).to_contain_text("summed again")
     await page.goto(f"{url}/#/rounds/0")

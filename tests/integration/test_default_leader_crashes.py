@@ -11,6 +11,7 @@ from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.manifest import PolicyV2
 from tests.simulation import test_leader_crashes
 from tests.simulation.test_leader_crashes import OPERATIONS, CrashRun, build_configuration
+from tests.support.convictions import get_convictions
 
 
 def build_default_configuration(operation, replica_count):
@@ -27,7 +28,7 @@ def test_no_crash_changes_the_final_checkpoint(operation_name, replica_count, mo
     operation, checkpoints = OPERATIONS[operation_name], set()
     for write_index in itertools.count():
         run = CrashRun(operation, replica_count, write_index)
-        assert len(run.state.convictions) == len(operation.conviction_conditions)
+        assert len(get_convictions(run.state)) == len(operation.conviction_conditions)
         assert (
             run.state.lineage_contribution_count == run.state.final_round == operation.round_count
         )

@@ -32,6 +32,7 @@ from roundledger.training.sequential import SequentialRun
 from tests.cluster.support import DECODER_TRAINING
 from tests.integration import crashing_leader
 from tests.integration.crashing_leader import CrashMode
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 HONEST_HOSTS = (0, 1, 2)
@@ -108,7 +109,7 @@ async def run_with_forgery(owner, forgery, crashes_leader):
         local_run.observer.listeners.append(outcomes.append)
         await follow_schedule(local_run, forgery)
     state, final_rounds = local_run.observer.state, local_run.observer.final_rounds
-    assert sorted(state.convictions) == [FIRST_OFFENDER, SECOND_OFFENDER]
+    assert sorted(get_convictions(state)) == [FIRST_OFFENDER, SECOND_OFFENDER]
     checkpoints = [build_checkpoint(final.commit.results) for final in final_rounds]
     commands = [outcome.command for outcome in outcomes if outcome.command]
     return checkpoints, state.rollbacks[0].abandoned[1].results, commands

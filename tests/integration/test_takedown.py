@@ -25,6 +25,7 @@ from tests.support.commands import (
     run_json,
     start_cluster,
 )
+from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 FIRST_CHUNK, STOP_CHUNK = 2, 9
@@ -61,7 +62,7 @@ async def train_and_take_down(path):
         await test_run.wait_for_state(lambda state: state.removal)
         state = test_run.observer.state
         assert state.removed_chunks.ranges == (ChunkRange(FIRST_CHUNK, STOP_CHUNK),)
-        assert sorted(state.convictions) == sorted(BEHAVIORS)
+        assert sorted(get_convictions(state)) == sorted(BEHAVIORS)
         shutil.copytree(path / "before", path / "extended")
         with (path / "extended" / "dataset.bin").open("ab") as file:
             file.write(b"\n")  # The erasure must not stop at a file that needs a repair.
@@ -164,7 +165,7 @@ def test_a_removal_survives_crashes_a_replaced_aggregator_and_retention(tmp_path
                 return (tmp_path / "export" / "updates" / "00000003.pruned").exists()
 
             await wait_until(export_pruned_round)
-            assert not state.convictions
+            assert not get_convictions(state)
             return state.removal.readers
 
     readers = asyncio.run(play_scenario())
@@ -228,7 +229,9 @@ def test_removed_data_blocks_no_recheck_of_another_contribution(tmp_path):
             test_run.cluster.restart_nodes("referee-0")
             await test_run.start_hosts(1, {3: [CorruptOperation()]})
             await run_cli("resume", run_path)
-            state = await test_run.wait_for_state(lambda state: set(state.convictions) == {0, 3})
+            state = await test_run.wait_for_state(
+                lambda state: set(get_convictions(state)) == {0, 3}
+            )
             voided = {
                 (item.commit.round_number, slot.host_index)
                 for item in test_run.observer.final_rounds

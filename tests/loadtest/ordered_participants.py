@@ -25,6 +25,7 @@ from roundledger.harness.observer import LedgerObserver
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.manifest import verify_manifest
+from tests.support.convictions import get_convictions
 
 # JSON pairs of a round and the group whose contribution must be the first of that round.
 FIRST_GROUPS_VARIABLE = "ROUNDLEDGER_FIRST_GROUPS"
@@ -64,7 +65,7 @@ class OrderedRunner(RunnerWrapper):
             # The referee audits for as long as no auditor has enrolled.
             if group.is_auditor and not state.participants.keys() >= {*indexes}:
                 return False
-            is_settled = state.convictions.keys() >= {*indexes}
+            is_settled = get_convictions(state).keys() >= {*indexes}
             if group.name == first_name != self._group.name:
                 has_left = round_.has_roster and group.leave_round
                 if not (is_settled or has_left or round_.contributions.keys() & indexes):

@@ -121,6 +121,7 @@ def test_figures_of_a_known_run(tmp_path):
     """Two 10 s rounds take 25 s, and one of four due slots is missing. Host 2 is never due."""
     plan = build_plan(2)
     state = SimpleNamespace(is_run_complete=True, final_round=2, convictions={}, rollbacks=[])
+    state.audits = SimpleNamespace(pardons={})
     timeline = Timeline(state)
     timeline.events = [
         TimedEvent(LedgerEvent(event), number, 0, seconds, time_ms, 10_000 * number)

@@ -13,6 +13,7 @@ from roundledger.protocol.api import participation
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.entries import RecordVerdict
 from roundledger.training.execution import execute_contribution
+from tests.support.convictions import get_convictions
 
 
 class ManualAuditor:
@@ -88,6 +89,6 @@ def record_verdicts(cluster):
 
 async def wait_for_offences(cluster, conviction_count):
     state = await cluster.wait_for_state(
-        lambda state: len(state.convictions) >= conviction_count and not state.disputes
+        lambda state: len(get_convictions(state)) >= conviction_count and not state.disputes
     )
-    return {index: conviction.offence for index, conviction in state.convictions.items()}
+    return {index: conviction.offence for index, conviction in get_convictions(state).items()}

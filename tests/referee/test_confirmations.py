@@ -22,6 +22,7 @@ from tests.replica.test_due_rechecks import (
     create_single_auditor_cluster,
     finalize_fakes,
 )
+from tests.support.convictions import get_convictions
 
 plugin_referee = test_final_fakes.plugin_referee
 
@@ -80,7 +81,7 @@ def test_hand_over_waits_for_verdicts_until_the_running_referee_is_confirmed():
         await auditor.open_challenge(3, 0)
         await wait_for_rounds(20)
         assert "confirm-referee" in list_problems(cluster)["program_mismatch"]
-        assert not cluster.observer.state.convictions
+        assert not get_convictions(cluster.observer.state)
         assert await find_disputed_round(auditor.session, 1) == 1
         await confirm_referee(cluster, 2)
         await cluster.wait_for_state(lambda state: len(state.advisories) == 3, 20 * ROUND_MS)
@@ -123,6 +124,6 @@ def test_confirmation_in_an_honest_run_changes_nothing():
         state = await wait_for_completion(cluster)
         await confirm_referee(cluster)
         await wait_for_rounds(10)
-        assert not (state.convictions or state.advisories or state.audits.rechecks)
+        assert not (get_convictions(state) or state.advisories or state.audits.rechecks)
 
     cluster.loop.run(run_scenario())

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from roundledger.client.auditor import Auditor
 from roundledger.client.events import AuditPassed, ChallengeOpened
-from roundledger.harness.behaviors import CorruptOperation, IgnoreAudits, PassFakes
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
@@ -97,20 +98,26 @@ def test_referee_runs_the_audits_that_no_new_auditor_can(is_ended):
     assert cluster.loop.run(run_scenario()).advisories[0].slot.round_number == FAKE_ROUND
 
 
-def test_unanswered_final_audits_hold_no_round():
-    cluster = create_paced_cluster()
+def test_unanswered_final_audits_hold_no_round(monkeypatch):
+    cluster, attempt_audit = create_paced_cluster(), Auditor._attempt_audit
+
+    async def attempt_required_audit(auditor, audit):
+        if not audit.task.reason.is_required:
+            await asyncio.Event().wait()
+        return await attempt_audit(auditor, audit)
+
+    monkeypatch.setattr(Auditor, "_attempt_audit", attempt_required_audit)
 
     async def run_scenario():
         state = await finalize_one_fake(cluster)
-        behaviors = [IgnoreAudits()]
-        cluster.start_participant(AUDITOR, is_host=False, is_auditor=True, behaviors=behaviors)
-        cluster.nodes["referee-0"].engine.pace = lambda job: (
-            3600 if job.slot.round_number <= 6 else 0
-        )
+        for index in (AUDITOR, AUDITOR + 1):
+            cluster.start_participant(index, is_host=False, is_auditor=True)
+        await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 3)
         await convict_host(cluster)
-        final_round = state.final_round
+        await cluster.wait_for_state(lambda state: state.audits.final_audits)
+        final_round, header_digests = state.final_round, set(state.audits.final_audits)
         await asyncio.sleep(20 * ROUND_MS / 1000)
-        assert state.audits.final_audits
-        assert state.final_round >= final_round + 10
+        assert header_digests <= state.audits.final_audits.keys()
+        assert state.final_round >= final_round + 15
 
     cluster.loop.run(run_scenario())

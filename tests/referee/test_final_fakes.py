@@ -37,6 +37,7 @@ from tests.replica.test_due_rechecks import (
     submit_order,
 )
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 
 CHALLENGER = 50
 
@@ -103,9 +104,9 @@ def test_referee_convicts_every_colluder_although_every_final_contribution_is_fa
             behaviors = [CorruptOperation(), PassFakes()]
             cluster.start_participant(index, is_auditor=True, behaviors=behaviors)
         state = await cluster.wait_for_state(lambda state: state.final_round)
-        assert not state.convictions
+        assert not get_convictions(state)
         cluster.start_participant(8, is_host=False, is_auditor=True)
-        await cluster.wait_for_state(lambda state: len(state.convictions) == 8, 40 * ROUND_MS)
+        await cluster.wait_for_state(lambda state: len(get_convictions(state)) == 8, 40 * ROUND_MS)
         assert "program_mismatch" not in list_problems(cluster)
 
     cluster.loop.run(run_scenario())
@@ -129,7 +130,7 @@ def test_one_honest_host_lets_the_referee_of_a_plugin_convict(has_honest_final_w
             return contribution and len(contribution.audits.auditor_indexes) == 2
 
         state = await cluster.wait_for_state(has_both_passes)
-        assert not state.convictions
+        assert not get_convictions(state)
         await challenge_falsely(cluster, 3)
         return await wait_for_offences(cluster, 1)
 
@@ -148,7 +149,7 @@ def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
         await asyncio.sleep(10 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
-    assert not cluster.observer.state.convictions
+    assert not get_convictions(cluster.observer.state)
 
 
 @pytest.mark.usefixtures("plugin_referee")
@@ -167,11 +168,11 @@ def test_honest_host_ends_a_mismatch_after_a_conviction_has_voided_every_referen
             headers = (context.sign_statement(build_header(slot, index, i).body) for i in "ab")
             request = ProposeRequest(RecordEquivocation(EquivocationProof(*headers)))
             await cluster.create_session("replica-0").call_replica(LEADER_PROPOSE, request)
-        await cluster.wait_for_state(lambda state: len(state.convictions) == 3)
+        await cluster.wait_for_state(lambda state: len(get_convictions(state)) == 3)
         last_round = state.last_opened_round
         cluster.start_participant(1)
         await cluster.wait_for_state(lambda state: state.final_round > last_round, 60 * ROUND_MS)
-        assert state.convictions.keys().isdisjoint((1, CHALLENGER))
+        assert get_convictions(state).keys().isdisjoint((1, CHALLENGER))
 
     cluster.loop.run(run_scenario())
 
@@ -201,8 +202,8 @@ def test_first_conviction_before_any_final_round_waits_for_evidence(evidence):
     async def run_scenario():
         cluster.start_nodes()
         cluster.start_participant(0, behaviors=[CorruptOperation()])
-        await cluster.wait_for_state(lambda state: state.head_round > 1 or state.convictions)
-        assert not cluster.observer.state.convictions
+        await cluster.wait_for_state(lambda state: state.head_round > 1 or get_convictions(state))
+        assert not get_convictions(cluster.observer.state)
         cluster.start_participant(1, is_host=evidence == "host", is_auditor=evidence == "auditor")
         return await wait_for_offences(cluster, 1)
 
@@ -293,7 +294,7 @@ def test_referee_with_a_wrong_plugin_release_convicts_nobody_after_a_removal():
         await asyncio.sleep(20 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
-    assert 0 not in cluster.observer.state.convictions
+    assert 0 not in get_convictions(cluster.observer.state)
 
 
 @pytest.fixture
@@ -317,7 +318,7 @@ def test_referee_without_a_reference_must_reproduce_a_party(is_referee_wrong):
         await asyncio.sleep(20 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
-    assert sorted(cluster.observer.state.convictions) == ([] if is_referee_wrong else [0, 1])
+    assert sorted(get_convictions(cluster.observer.state)) == ([] if is_referee_wrong else [0, 1])
 
 
 @pytest.mark.usefixtures("plugin_referee", "no_final_references")
@@ -337,7 +338,7 @@ def test_wrong_referee_without_a_reference_makes_no_mass_conviction():
         await asyncio.sleep(20 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
-    assert len(cluster.observer.state.convictions) < MIN_MASS_CONVICTION_COUNT
+    assert len(get_convictions(cluster.observer.state)) < MIN_MASS_CONVICTION_COUNT
 
 
 @pytest.mark.usefixtures("plugin_referee")
@@ -353,7 +354,7 @@ def test_check_that_permits_a_variation_permits_no_conviction():
         await asyncio.sleep(10 * ROUND_MS / 1000)
 
     cluster.loop.run(run_scenario())
-    assert not cluster.observer.state.convictions
+    assert not get_convictions(cluster.observer.state)
 
 
 @pytest.mark.usefixtures("plugin_referee")
@@ -400,8 +401,8 @@ def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkey
         await auditor.open_challenge(3, 0)
         await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=10)
         assert await find_disputed_round(auditor.session, 2) == 1
-        assert not state.convictions
-        await cluster.wait_for_state(lambda state: state.convictions, 10 * ROUND_MS)
+        assert not get_convictions(state)
+        await cluster.wait_for_state(lambda state: get_convictions(state), 10 * ROUND_MS)
 
     cluster.loop.run(run_scenario())
 

@@ -7,18 +7,10 @@ from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.orders import Pardon
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
-from tests.referee.test_mistakes import create_audited_cluster, edit_slot, run_cluster
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
-
-
-@expect_failure("another installation's result has the same bytes as a fake")
-def test_host_whose_dependency_differs_on_one_slot_is_not_convicted(monkeypatch):
-    edit_slot(monkeypatch, lambda name, seed: ~seed if name == "participant-0" else seed)
-    state, _ = run_cluster(create_audited_cluster())
-    assert not state.convictions
 
 
 @expect_failure("a header has no signing time")

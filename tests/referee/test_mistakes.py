@@ -26,6 +26,7 @@ from tests.client.scenarios import (
     wait_for_completion,
 )
 from tests.simulation.loop import CURRENT_PROCESS, wait_until
+from tests.support.convictions import get_convictions
 
 HOSTS = range(3)
 FULL_AUDITS = AuditPolicy(sample_ppm=MILLION)
@@ -97,7 +98,7 @@ def test_disagreement_in_a_dispute_is_retried_and_convicts_only_the_faulty_host(
     corrupt_once(monkeypatch, "participant-0")
     cluster = create_audited_cluster()
     state, _ = run_cluster(cluster)
-    assert {index: item.offence for index, item in state.convictions.items()} == {
+    assert {index: item.offence for index, item in get_convictions(state).items()} == {
         0: Offence.FALSE_HEADER
     }
     assert (
@@ -146,7 +147,7 @@ def test_varying_slot_is_struck_and_reported(monkeypatch, policy_type):
     edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
     cluster = create_audited_cluster(policy_type)
     state, problems = run_cluster(cluster)
-    assert not state.convictions
+    assert not get_convictions(state)
     assert "host 0 in round 2 gave 4 different results" in problems["varying_result"]
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
 
@@ -183,7 +184,7 @@ def test_declared_error_is_a_result(monkeypatch, policy_type, spared_name, expec
     edit_slot(monkeypatch, raise_error(ProgramError("the loss is NaN"), spared_name))
     cluster = create_audited_cluster(policy_type)
     state, _ = run_cluster(cluster)
-    assert list(state.convictions) == expected
+    assert list(get_convictions(state)) == expected
     assert len(cluster.observer.final_rounds[1].contributions) == 3 - len(expected)
 
 
@@ -192,7 +193,7 @@ def test_header_of_a_slot_on_which_the_program_crashes_is_struck(monkeypatch, is
     edit_slot(monkeypatch, raise_error(IndexError("token 300"), "participant-0"))
     cluster = create_audited_cluster()
     state, problems = run_cluster(cluster, is_auditor=is_auditor)
-    assert not state.convictions
+    assert not get_convictions(state)
     assert "raised IndexError('token 300') in round 2 for host 0" in problems["varying_result"]
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
 
@@ -237,7 +238,7 @@ def test_version_1_run_detects_another_release_of_a_plugin_by_a_final_contributi
 
     with pytest.raises(ReferenceMismatchError, match="install the release of program"):
         run_cluster(cluster, upgrade_machines, is_auditor=False)
-    assert not cluster.observer.state.convictions
+    assert not get_convictions(cluster.observer.state)
     assert 3 not in cluster.observer.state.participants
 
 
@@ -262,6 +263,6 @@ def test_mass_conviction_waits_only_if_the_referee_fails_a_final_contribution(
         return list_problems(cluster)
 
     problems = cluster.loop.run(run_scenario())
-    assert len(cluster.observer.state.convictions) == conviction_count
+    assert len(get_convictions(cluster.observer.state)) == conviction_count
     assert "mass_conviction" in problems
     assert ("program_mismatch" in problems) == is_referee_wrong

@@ -13,6 +13,7 @@ from tests.referee.test_mistakes import (
     run_cluster,
 )
 from tests.simulation.loop import CURRENT_PROCESS
+from tests.support.convictions import get_convictions
 
 
 class PluginError(Exception):
@@ -26,7 +27,7 @@ def test_any_error_of_the_program_strikes_the_slot(monkeypatch, error):
     edit_slot(monkeypatch, raise_error(error, "participant-0"))
     cluster = create_audited_cluster()
     state, _ = run_cluster(cluster, is_auditor=False)
-    assert not state.convictions
+    assert not get_convictions(state)
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
 
 
@@ -59,7 +60,7 @@ def test_failed_selection_of_data_strikes_the_slot(monkeypatch, is_auditor, byte
     monkeypatch.setattr(Graph, "select_data", select_wrongly)
     cluster = create_audited_cluster(recipe=build_decoder_recipe())
     state, _ = run_cluster(cluster, is_auditor=is_auditor)
-    assert not state.convictions
+    assert not get_convictions(state)
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
 
 

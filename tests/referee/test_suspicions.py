@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from roundledger.harness.behaviors import Equivocate
+from roundledger.ledger.duties import list_struck_checks
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.suspicions import (
     MAX_SUSPICIONS_PER_EXECUTOR,
+    TRIAL_TIMEOUT_ROUND_COUNT,
     build_equivocation_command,
     exceeds_suspicion_limit,
 )
@@ -50,6 +52,7 @@ from tests.referee.test_mistakes import (
     edit_slot,
     list_problems,
 )
+from tests.support.convictions import get_convictions
 
 
 @pytest.fixture(autouse=True)
@@ -75,7 +78,7 @@ def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(
         for index in HOSTS:
             cluster.start_participant(index, is_auditor=True)
         cluster.start_participant(0, name="clone")
-        assert not (await wait_for_completion(cluster)).convictions
+        assert not get_convictions(await wait_for_completion(cluster))
         assert "varying_result" in list_problems(cluster)
         await export_run(cluster.create_session("user"), cluster.run, tmp_path)
 
@@ -225,16 +228,25 @@ def test_variation_of_a_missed_slot_leaves_its_committed_round_unchanged():
     assert (script.state.final_round, script.state.rollbacks) == (1, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clones sign it in a lost history")
-def test_equivocation_on_a_base_that_the_round_never_had_is_logged():
-    script, _ = start_script()
-    assert build_equivocation_command(script.state, build_proof(1))
+def test_equivocation_on_a_base_that_the_round_never_had_leads_to_probation_once():
+    script = AuditScript(2, 1)
+    script.apply(entries.ActivateRevision(2))
+    script.run_rounds()
+    for round_number, is_banned in ((1, False), (2, True)):
+        command = build_equivocation_command(script.state, proof := build_proof(round_number))
+        assert command == entries.RecordUntriedEquivocation(proof)
+        script.apply(command)
+        assert 0 in script.state.convictions
+        assert 0 not in script.state.rounds[1].contributions
+        for check in list_struck_checks(script.state):
+            script.reexecute_header(check.header)
+        script.advance_time(script.state.policy.window_ms)
+        assert (0 in script.state.convictions) == is_banned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its weights are gone, so no trial")
 def test_equivocation_on_an_abandoned_slot_of_a_final_round_is_logged():
     script = AuditScript(2, 1)
-    script.apply(REVISION)
+    script.apply(entries.ActivateRevision(2))
     script.run_rounds(2, fakes=[1])
     base_digest = script.get_header(2, 0).body.slot.base_digest
     for header in [script.get_header(number, 1) for number in (1, 2)]:
@@ -242,9 +254,26 @@ def test_equivocation_on_an_abandoned_slot_of_a_final_round_is_logged():
     script.close_round()
     script.run_rounds()
     script.settle_rounds()
-    if script.state.final_round != 2:
-        pytest.fail("round 2 is not final")
-    assert build_equivocation_command(script.state, build_proof(2, base_digest))
+    assert script.state.final_round == 2
+    script.apply(build_equivocation_command(script.state, build_proof(2, base_digest)))
+    assert 0 in script.state.convictions
+
+
+def test_suspicions_hold_finality_for_a_bounded_time_without_a_referee():
+    script = AuditScript(4, 1)
+    script.apply(entries.ActivateRevision(2))
+    script.run_rounds(hosts=[1])
+    round_ms, base_digest = script.state.policy.round_ms, script.state.rounds[1].base_digest
+    for index in (0, 2):  # The second does not extend the wait.
+        headers = (build_header(Slot(1, base_digest, index), index, variant) for variant in "ab")
+        script.apply(build_equivocation_command(script.state, EquivocationProof(*headers)))
+        script.answer_audits()
+        assert (script.get_finality_code(), script.state.convictions) == ("dispute", {})
+        script.advance_time(TRIAL_TIMEOUT_ROUND_COUNT // 2 * round_ms)
+    assert script.get_finality_code() is None
+    assert list(script.state.convictions) == [0, 2]
+    script.advance_time(script.state.policy.window_ms)
+    assert all(map(script.state.audits.is_on_probation, (0, 2)))
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

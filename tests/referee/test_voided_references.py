@@ -18,6 +18,7 @@ from tests.replica.test_due_rechecks import (
     log_recheck,
     set_recheck_capacity,
 )
+from tests.support.convictions import get_convictions
 
 plugin_referee = test_final_fakes.plugin_referee
 ROUND_NUMBERS = 1, 2, 3
@@ -81,7 +82,7 @@ def test_built_in_referee_tests_itself_although_every_round_is_final(is_referee_
 
     cluster.loop.run(run_scenario())
     expected_count = MIN_MASS_CONVICTION_COUNT - 1 if is_referee_wrong else 2
-    assert len(cluster.observer.state.convictions) == expected_count
+    assert len(get_convictions(cluster.observer.state)) == expected_count
 
 
 def test_built_in_referee_finds_an_honest_header_without_a_recheck(monkeypatch):

@@ -24,6 +24,7 @@ from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import load_snapshot
 from tests.replica.cluster import ReplicaCluster, flip_bit, simulate
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 from tests.support.runs import build_test_run
 
 
@@ -63,7 +64,7 @@ def test_leader_logs_no_wrong_plan_and_the_run_continues(monkeypatch, owner, nam
         await cluster.finalize_rounds(2)
         logged = [getattr(item, "results", getattr(item, "headers", ())) for item in commands]
         assert not any(wrong_results[0][0] in items for items in logged)
-        assert not cluster.state.convictions
+        assert not get_convictions(cluster.state)
 
     cluster.run_scenario(scenario)
 
@@ -105,7 +106,7 @@ async def test_flipped_reported_header_convicts_nobody(cluster):
     with pytest.raises(UnavailableError, match="fails a check"):
         await cluster.aggregators[0].follower.propose(command)
     await asyncio.sleep(0.2)
-    assert not cluster.state.convictions
+    assert not get_convictions(cluster.state)
     assert sorted(cluster.state.open_round.contributions) == [0, 1]
 
 

@@ -273,11 +273,7 @@ class Simulation(SimulatedCluster):
                     f"the conviction of {index} for two headers of {slot}",
                 )
         await self.wait_for_ledger(
-            lambda: (
-                not (
-                    monitor.timeline.list_due_probations() and monitor.state.rules.grants_probation
-                )
-            ),
+            lambda: not monitor.timeline.list_due_probations(),
             "the start of every due probation",
         )
         await check_final_audits(self)

@@ -22,6 +22,7 @@ from tests.client.scenarios import (
 )
 from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.simulation.cluster import SimulatedCluster
+from tests.support.convictions import get_convictions
 
 HOST_COUNT, ROUND_COUNT = 7, 5
 SAMPLE_ONLY = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
@@ -111,7 +112,7 @@ def train_until_fake_escapes():
             audit=SAMPLE_ONLY,
         )
         challenger = cluster.loop.run_until_complete(train_with_incidents(cluster))
-        if LATE_CHEATER not in cluster.observer.state.convictions:
+        if LATE_CHEATER not in get_convictions(cluster.observer.state):
             return cluster, challenger
         cluster.loop.close()
     raise AssertionError("the sample found the single fake in every run")

@@ -8,6 +8,7 @@ from roundledger.protocol.manifest import MILLION, AuditPolicy
 from roundledger.verify.downloads import fetch_verified_certificate
 from tests.client.scenarios import create_cluster, start_auditors, wait_for_completion
 from tests.referee.scenarios import ManualAuditor
+from tests.support.convictions import get_convictions
 from tests.verify.test_ledger_notices import replace_key, sign_again
 
 
@@ -45,7 +46,7 @@ def test_certificate_has_the_count_that_replay_of_0_1_0_requires():
         cluster.start_participant(0, behaviors=[CorruptOperation()])
         await wait_for_completion(cluster)
         await (await ManualAuditor(cluster, 50).enroll()).open_challenge(2, 0)
-        state = await cluster.wait_for_state(lambda state: set(state.convictions) == {0, 9})
+        state = await cluster.wait_for_state(lambda state: set(get_convictions(state)) == {0, 9})
         session = cluster.create_session("user")
         session.observe_position(state.position)
         return await fetch_verified_certificate(session, cluster.run)

@@ -14,6 +14,7 @@ from roundledger.verify.export_directory import open_export, sum_update_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
 from tests.support.commands import run_command
+from tests.support.convictions import get_convictions
 from tests.verify.conftest import FinishedRun
 
 CHEATER, FAKE_ROUND, ROUND_COUNT = 0, 2, 3
@@ -43,7 +44,7 @@ def colluded_run(tmp_path_factory):
         await asyncio.sleep(1)
 
     cluster.loop.run_until_complete(play_scenario())
-    assert not cluster.observer.state.convictions
+    assert not get_convictions(cluster.observer.state)
     run = FinishedRun(cluster, None, tmp_path_factory.mktemp("complete"))
     run.query_cluster(export_run, run.export)
     yield run

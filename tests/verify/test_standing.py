@@ -18,6 +18,7 @@ from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_ch
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.referee.scenarios import ManualAuditor, fetch_task
+from tests.support.convictions import get_convictions
 from tests.support.runs import build_test_run
 from tests.verify.test_replay import forge_export
 
@@ -37,7 +38,7 @@ def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path,
         await fetch_checkpoint(session, cluster.run, tmp_path / "before", selection)
 
         await (await ManualAuditor(cluster, 50).enroll()).open_challenge(2, 0)
-        await cluster.wait_for_state(lambda state: set(state.convictions) == {0, 9})
+        await cluster.wait_for_state(lambda state: set(get_convictions(state)) == {0, 9})
         for _ in range(2):
             with pytest.raises(CheckpointRefusedError, match="nobody re-executed 1 of the 1"):
                 await fetch_checkpoint(session, cluster.run, tmp_path / "after", selection)
@@ -85,7 +86,7 @@ def test_version_1_export_replays_with_either_count_of_a_hidden_false_pass(tmp_p
         challenge = Challenge(9, task.header, SlotResult(bytes(32), bytes(32)))
         request = ChallengeRequest(key.sign(cluster.run.run_id, challenge))
         await session.call_replica(SUBMIT_CHALLENGE, request)
-        await cluster.wait_for_state(lambda state: 9 in state.convictions)
+        await cluster.wait_for_state(lambda state: 9 in get_convictions(state))
         await (await ManualAuditor(cluster, 50).enroll()).open_challenge(2, 0)
         await cluster.wait_for_state(lambda state: state.advisories)
         session.observe_position(cluster.observer.state.position)

@@ -86,6 +86,7 @@ REVISION_1 = replace(
 REVISION_2 = replace(
     REVISION_1,
     logs_ancestors=True,
+    grants_probation=True,
     waits_for_established_auditors=True,
     audits_final_work=True,
 )

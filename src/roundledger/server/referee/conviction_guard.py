@@ -104,7 +104,9 @@ class ConvictionGuard:
             self._final_round_at_match = state.final_round
             if self._is_built_in:
                 self._reproduced = Reference(case.slot, case.stripe_weights, result)
-                self._record_check(None)
+                # A routine audit must not postpone the check before a later mass conviction.
+                if self._check_failure or not is_correct:
+                    self._record_check(None)
 
     def update_results(self, state: LedgerState, open_cases: Iterable[Case]) -> None:
         """A waiting case is not executed again, but a later challenge can match its result."""
