@@ -74,6 +74,8 @@ def hand_over_run(
     predecessor = Predecessor(
         owner, print_notes, ancestors, skip_ancestors, round_number, skip_exclusions
     )
-    created = create_run(successor_directory, settings, predecessor=predecessor)
+    created = create_run(
+        successor_directory, settings, predecessor=predecessor, report_note=print_notes
+    )
     print_notes(*copy_archive_secrets(owner.directory, successor, settings.nodes))
     report_run(created, as_json)
