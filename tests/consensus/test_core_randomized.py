@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from roundledger.consensus.membership import DeclaredLoss
 from tests.consensus.cluster import SafetyError
 from tests.consensus.cores import EMPTY_DISK, Group
 from tests.consensus.seeds import PLANTED_BUGS, find_unsafe_seeds, report_unsafe_seeds
@@ -181,6 +182,29 @@ class InterruptedSuspensionRun(RandomRun):
         self.sides = [node is absent for node in nodes]
         self.restart_node(successor)
         super().inject_faults()
+
+
+class DeclaredLossRun(RandomRun):
+    """The owner often declares replicas lost, also ones that are only cut off."""
+
+    def copy_disk(self, node):
+        super().copy_disk(node)
+        nodes = self.group.nodes
+        lost = self.random.sample(nodes, self.random.randint(1, len(nodes) // 2))
+        if sum(item.has_lost_state or item in lost for item in nodes) > len(nodes) // 2:
+            return
+        indexes = frozenset(item.index for item in lost)
+        loss = DeclaredLoss(indexes, tuple(item.core.own.nonce for item in nodes))
+        for item in nodes:
+            if item in lost:
+                item.has_lost_state = True
+            else:
+                item.core.log.declare_loss(loss)
+
+
+@pytest.mark.parametrize(("replica_count", "seed_count"), [(3, 60), (5, 20)])
+def test_committed_entries_survive_declared_losses(replica_count, seed_count):
+    assert not list(find_unsafe_seeds(DeclaredLossRun, replica_count, range(seed_count)))
 
 
 @pytest.mark.parametrize(("replica_count", "seed_count"), [(1, 10), (3, 100), (5, 50)])

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from roundledger.consensus.log import Provenance
+from roundledger.consensus.membership import DeclaredLoss
 from tests.consensus.cores import EMPTY_DISK, NAMES, Group, format_entry
 
 PATHS = sorted((Path(__file__).parent / "transcripts").glob("*.txt"))
@@ -73,6 +74,14 @@ class Interpreter:
             if disk_kind in ("snapshot", "copy"):
                 disk = self._saved_disks[node.index]
             node.restart(disk, Provenance(is_copy=disk_kind == "copy"))
+
+    def declare_lost(self, names):
+        nodes = self._group.nodes
+        indexes = frozenset(node.index for node in self._select_nodes(names))
+        for node in nodes:
+            node.core.log.declare_loss(
+                DeclaredLoss(indexes, tuple(item.core.own.nonce for item in nodes))
+            )
 
     def show(self):
         """Print each replica's role and log. `|` marks a commit index before the end."""

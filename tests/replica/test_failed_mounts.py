@@ -611,3 +611,25 @@ async def test_anchor_whose_write_failed_is_stored_while_the_ledger_is_idle(clus
         ScriptedAggregator(cluster, index)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(cluster.enroll_participant(9), 10)
+
+
+@simulate()
+async def test_idle_ledger_is_published_when_a_fork_ends(cluster):
+    """Only a published state admits the referees."""
+    backups = copy_images(cluster)
+    await cluster.finalize_rounds(2)
+    await asyncio.sleep(5)
+    restart_replicas(cluster, backups)
+    states = []
+    cluster.nodes["replica-0"]._context.ledger_listeners.append(states.append)
+    for name in cluster.replica_names:  # The anchors arrive before the election.
+        cluster.network.partition([name], set(cluster.replica_names) - {name})
+    await asyncio.sleep(2)
+    cluster.network.heal()
+    await wait_until(cluster.nodes["replica-0"].log.is_available)
+    await asyncio.sleep(1)
+    assert not states
+    for index in range(3):
+        cluster.kill_process(f"aggregator-{index}")
+    await wait_until(lambda: cluster.is_ready("replica-0"))
+    await wait_until(lambda: states, timeout_ms=1_000)

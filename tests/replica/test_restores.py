@@ -29,7 +29,7 @@ def copy_disks(cluster):
 
 async def restore_nodes(cluster, images, copied_names=None):
     """`copied_names`, by default all nodes, get file copies. The others get volume snapshots."""
-    for name in images.keys() & cluster.processes.keys():
+    for name in sorted(images.keys() & cluster.processes.keys()):
         cluster.kill_process(name)
     for name, image in images.items():
         is_file_copy = copied_names is None or name in copied_names

@@ -4,10 +4,12 @@ Each fault is a coroutine that causes it, waits in `hold_fault`, and removes its
 """
 
 import asyncio
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from roundledger.consensus.status import ReplicaState
+from roundledger.owner.lost_replicas import declare_lost
 from roundledger.protocol import entries
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 from tests.simulation.checkers.monitor import MAX_CLOCK_ERROR_MS
 from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
@@ -295,6 +297,15 @@ async def damage_uncommitted_entries(injector):
         await cut_all_power(injector)
 
 
+async def _declare_lost(simulation, name):
+    """Return False if the replicas do not wait for it, or if they refuse."""
+    session, index = simulation.create_session("owner"), simulation.replica_names.index(name)
+    session.retry_timeout_ms = 30_000
+    with suppress(RequestError):
+        return await declare_lost(session, simulation.run, simulation.keyed_run.owner_key, [index])
+    return False
+
+
 async def destroy_machine(injector):
     """A machine is gone for good, and once it is suspended, all others may lose power."""
     simulation = injector.simulation
@@ -318,6 +329,8 @@ async def destroy_machine(injector):
     await asyncio.sleep(STARTUP_MS / 1000)
     if _is_suspended(simulation, names[0]):
         simulation.monitor.counts["run_ended_without_a_machine"] += 1
+    elif injector.random.random() < 0.5 and await _declare_lost(simulation, names[0]):
+        injector.record_fault("declared_loss", names[0])
     else:
         # This is the one wait of docs/promises.md that needs an operator.
         simulation.destroyed_names = []

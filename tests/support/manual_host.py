@@ -14,6 +14,7 @@ from roundledger.protocol.api import (
     stripes,
 )
 from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.lost_replicas import DECLARE_LOST, DeclarationRequest, LossDeclaration
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
 from roundledger.protocol.certificates import Certificate, Cosignature, Cosigned, Finalization
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
@@ -114,6 +115,8 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield fingerprints.READ_FINGERPRINTS, fingerprints.ReadFingerprintsRequest(signed)
     for signed in sign_wrongly(owner.key, fingerprints.SealedFingerprints(ciphertext=b"")):
         yield fingerprints.STORE_FINGERPRINTS, fingerprints.StoreFingerprintsRequest(signed)
+    for signed in sign_wrongly(owner.key, LossDeclaration(lost_indexes=(2,), nonces=(1, 1, 0))):
+        yield DECLARE_LOST, DeclarationRequest(signed)
     yield from _build_wrongly_cosigned_requests(owner, sign_wrongly)
 
 

@@ -38,6 +38,7 @@ _SECTIONS = {
         "confirm-referee": ("referees:confirm_referee", "Vouch for a referee's installation."),
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
+        "declare-lost": ("lost_replicas:declare_replicas_lost", "Go on without a dead replica."),
         "end": ("orders:end_run", "Make the current round the last one."),
         "hand-over": ("handover:hand_over_run", "Continue in a new run, with the same volunteers."),
         "retire": ("retirement:retire_run", "Close an ended run, so that its servers can go."),

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from operator import itemgetter
 
 from roundledger.consensus.guarded import guard_attributes
-from roundledger.consensus.membership import UNUSED_NONCE, Membership
+from roundledger.consensus.membership import UNUSED_NONCE, DeclaredLoss, Membership
 from roundledger.consensus.messages import (
     AppendRequest,
     Entry,
@@ -149,7 +149,7 @@ class Log:
         self.last_index = self.durable_index = stored.last_index
         self.commit_index = 0
         # Quorums follow the whole log, including its uncommitted entries.
-        self.membership = self.build_membership(self.last_index)
+        self.membership = Membership(replica_count, (item for _, item in self.outline.changes))
         self._tail: list[Entry] = []
         self._tail_bytes = 0
         self._unsaved_bytes = 0
@@ -207,7 +207,11 @@ class Log:
 
     def build_membership(self, last_index: int) -> Membership:
         changes = (change for index, change in self.outline.changes if index <= last_index)
-        return Membership(self._replica_count, changes)
+        return Membership(self._replica_count, changes, self.membership.loss)
+
+    def declare_loss(self, loss: DeclaredLoss) -> None:
+        changes = (change for _, change in self.outline.changes)
+        self.membership = Membership(self._replica_count, changes, loss)
 
     def get_entries(self, first_index: int, last_index: int, max_bytes: int) -> tuple[Entry, ...]:
         """Return entries of the tail from `first_index`, until they reach `max_bytes`."""

@@ -5,6 +5,7 @@ counts as an ordinary Raft member only after the others have committed its `REJO
 """
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from roundledger.consensus.messages import Incarnation, MembershipChange, MembershipKind
 from roundledger.protocol.manifest import compute_majority
@@ -13,10 +14,28 @@ NO_QUORUM = float("-inf")
 UNUSED_NONCE = 0
 
 
+class DeclaredLoss(NamedTuple):
+    """The owner's word that some replicas count as empty disks, which agree to everything.
+
+    Only the named processes may rely on it. A later one may have lost data after those replicas
+    returned, which the fault model allows.
+    """
+
+    lost_indexes: frozenset[int]
+    # By replica index.
+    nonces: tuple[int, ...]
+
+
 class Membership:
     """The latest membership entry of each replica in some log."""
 
-    def __init__(self, replica_count: int, changes: Iterable[MembershipChange]) -> None:
+    def __init__(
+        self,
+        replica_count: int,
+        changes: Iterable[MembershipChange],
+        loss: DeclaredLoss | None = None,
+    ) -> None:
+        self.loss = loss
         self.majority = compute_majority(replica_count)
         self.latest = [
             MembershipChange(MembershipKind.REJOIN, replica_index, UNUSED_NONCE)
@@ -42,7 +61,7 @@ class Membership:
 
     def __hash__(self) -> int:
         members = *self.latest, *self.cold_quorum, *self.member_nonces.items()
-        return hash((self.majority, self.holds, *members))
+        return hash((self.majority, self.holds, self.loss, *members))
 
     def is_member(self, incarnation: Incarnation) -> bool:
         return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
@@ -75,6 +94,8 @@ class Membership:
         """
         values = {sender.replica_index: value for sender, value in reports}
         cold_value = min([values.get(index, NO_QUORUM) for index in self.cold_quorum])
+        if self.loss:
+            cold_value = max(cold_value, self._compute_survivors_value(self.loss, reports))
         if self.is_log_lost([sender for sender, _ in reports]):
             cold_value = NO_QUORUM
         active_values = sorted(
@@ -86,3 +107,17 @@ class Membership:
 
     def is_quorum(self, voters: Iterable[Incarnation]) -> bool:
         return self.compute_quorum_value([(voter, 0) for voter in voters]) != NO_QUORUM
+
+    def _compute_survivors_value(
+        self, loss: DeclaredLoss, reports: list[tuple[Incarnation, float]]
+    ) -> float:
+        """A lost replica stores nothing, so the survivors alone must be a majority."""
+        indexes = [index for index in self.cold_quorum if index not in loss.lost_indexes]
+        values = {
+            sender.replica_index: value
+            for sender, value in reports
+            if sender.nonce == loss.nonces[sender.replica_index]
+        }
+        if len(indexes) < self.majority:
+            return NO_QUORUM
+        return min(values.get(index, NO_QUORUM) for index in indexes)

@@ -82,7 +82,8 @@ def explain_stall(
         )
         return absent_indexes, (
             f"{active_count} of {len(states)} replicas are active, which is no majority; "
-            f"waiting for {names} to return or to be replaced on an empty disk"
+            f"waiting for {names} to return or to be replaced on an empty disk, or for "
+            "`roundledger declare-lost`"
         )
     if leader_index is None:
         return (), "the replicas are electing a leader"

@@ -4,10 +4,18 @@ from collections.abc import Collection, Sequence
 from enum import Enum, StrEnum, auto
 
 from roundledger.consensus.log import LogDivergedError, Provenance, StoredState
-from roundledger.consensus.membership import UNUSED_NONCE
-from roundledger.consensus.messages import LogPosition, MembershipChange, MembershipKind
+from roundledger.consensus.membership import UNUSED_NONCE, DeclaredLoss
+from roundledger.consensus.messages import (
+    Incarnation,
+    LogPosition,
+    MembershipChange,
+    MembershipKind,
+)
+from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.ledger_identity.markers import ANCHOR_FILE_NAME
 
 
@@ -40,6 +48,18 @@ PERMITTED_ACTIVITIES = {
     Standing.CONTRADICTED: frozenset({Activity.READ}),
     Standing.FORKED: frozenset[Activity](),
 }
+
+
+class Survivor(CheckedMessage, frozen=True):
+    """A replica's process while the owner declares others lost."""
+
+    incarnation: Incarnation
+    last: LogPosition
+    known_commit_index: int
+    unsuspended_indexes: tuple[int, ...]
+    # See the methods of `ForkGuard`.
+    has_heard_followers: bool
+    advanced_followers: tuple[str, ...]
 
 
 def judge_holds(holds: Sequence[MembershipChange], continued_nonces: Collection[int]) -> Standing:
@@ -90,6 +110,44 @@ def is_accepted_by_groups(groups: Sequence[Sequence[str]], accepting_names: set[
         intersects_every_majority(len(accepting_names.intersection(group)), len(group))
         for group in groups
     )
+
+
+def check_declaration(loss: DeclaredLoss, processes: Sequence[Survivor | None]) -> None:
+    """Raise unless the replicas that answer, listed by index, may go on without the lost ones."""
+    survivors = {index: item for index, item in enumerate(processes) if item}
+    nonces = tuple(item.incarnation.nonce if item else UNUSED_NONCE for item in processes)
+    if nonces != loss.nonces or not survivors:
+        raise InvalidRequestError("a replica has started or stopped meanwhile; repeat the command")
+    # It wins the election, so its log is the one that remains.
+    best = max(survivors.values(), key=lambda item: item.last)
+    unsuspended, majority = set(best.unsuspended_indexes), compute_majority(len(processes))
+    unproven = {
+        i for i, item in survivors.items() if item.incarnation.is_copy or item.incarnation.is_new
+    }
+    ahead = {i for i, item in survivors.items() if item.known_commit_index > best.last.log_index}
+    refusals = (
+        (loss.lost_indexes & survivors.keys(), "answers, so it is not lost"),
+        (unsuspended - survivors.keys() - loss.lost_indexes, "is absent too; start or name it"),
+        (ahead, "has applied a later entry than any replica holds"),
+    )
+    for indexes, cause in refusals:
+        if indexes:
+            raise InvalidRequestError(f"{NodeRole.REPLICA.format_name(min(indexes))} {cause}")
+    if len(loss.lost_indexes | unproven) >= majority:
+        raise InvalidRequestError(
+            "with the replicas on empty or copied disks, a majority would have lost its data, and "
+            "with it perhaps committed entries"
+        )
+    if len(unsuspended - loss.lost_indexes) < majority:
+        raise InvalidRequestError("the unsuspended replicas that remain are no majority")
+    if best.advanced_followers:
+        raise InvalidRequestError(
+            f"{best.advanced_followers[0]} has seen a later entry than any replica holds"
+        )
+    if not best.has_heard_followers:
+        raise UnavailableError(
+            "a majority of each aggregator group must first show the entries that it has seen"
+        )
 
 
 def check_start(stored: StoredState, provenance: Provenance, *, is_only_copy: bool) -> None:

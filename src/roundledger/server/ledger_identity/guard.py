@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_CREDIT, GET_LEDGER_NOTICE
+from roundledger.protocol.api.lost_replicas import DECLARE_LOST
 from roundledger.protocol.api.nodes import FollowRequest, StateCheck
 from roundledger.protocol.api.participation import SUBMIT_ORDER
 from roundledger.protocol.api.reads import GET_STATUS
@@ -38,7 +39,7 @@ MARKER_RETRY_DELAY_MS = 5_000
 
 _ATTESTING_ENDPOINTS = GET_ATTESTATION, GET_LEDGER_NOTICE, GET_CREDIT
 # The leader decides about an order, because the activity depends on its action.
-_READING_POSTS = SUBMIT_ORDER, PRESENT_CERTIFICATE
+_READING_POSTS = SUBMIT_ORDER, PRESENT_CERTIFICATE, DECLARE_LOST
 
 
 def _classify_endpoint(endpoint: Endpoint[Any, Any]) -> Activity | None:
@@ -72,6 +73,9 @@ class ForkGuard:
         self._anchors: dict[str, tuple[StateCheck, int]] = {}
         # By node name: the log's latest `REJOIN` nonce when it contained that follower's anchor.
         self._acceptances: dict[str, int] = {}
+        # By node name: the index that it has applied, and when it said so.
+        self._applied_indexes: dict[str, tuple[int, int]] = {}
+        self._first_poll_ms: int | None = None
         self._verified_nonces: set[int] = set()
         self._has_seen_fork = False
         self._polls = ChangeNotifier()
@@ -109,14 +113,34 @@ class ForkGuard:
 
     def observe_poll(self, request: FollowRequest) -> None:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
+        now_ms = get_monotonic_ms()
+        self._first_poll_ms = self._first_poll_ms or now_ms
+        self._applied_indexes[request.node_name] = (request.first_index or 1) - 1, now_ms
         if request.anchor and not self._contains(request.anchor):
-            self._anchors[request.node_name] = request.anchor, get_monotonic_ms()
+            self._anchors[request.node_name] = request.anchor, now_ms
             self._acceptances.pop(request.node_name, None)
         else:
             self._anchors.pop(request.node_name, None)
             if not request.is_provisional:
                 self._acceptances[request.node_name] = self._find_latest_nonce()
         self._polls.notify()
+
+    def has_heard_followers(self) -> bool:
+        """Return whether each group, and every follower that is up, has shown its position."""
+        now_ms = get_monotonic_ms()
+        is_complete = now_ms - (self._first_poll_ms or now_ms) >= ANCHOR_LIFETIME_MS
+        return is_complete and self.is_accepted()
+
+    def list_advanced_followers(self) -> list[str]:
+        """Return those that have lately shown an entry which the log lacks."""
+        self._list_contradicting_names()  # It drops the anchors that have expired.
+        min_ms = get_monotonic_ms() - ANCHOR_LIFETIME_MS
+        names = {
+            name
+            for name, (log_index, seen_ms) in self._applied_indexes.items()
+            if log_index > self._log.last_index and seen_ms > min_ms
+        }
+        return sorted(names.union(self._anchors))
 
     def build_verification(self) -> Verification:
         """Aggregators poll only the leader, and a successor may take over during their outage."""

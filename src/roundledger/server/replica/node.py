@@ -15,6 +15,8 @@ from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
+from roundledger.server.ledger_identity.guard import REPORT_INTERVAL_MS
+from roundledger.server.ledger_identity.lost_replicas import LostReplicaService
 from roundledger.server.ledger_identity.markers import read_origin_marker
 from roundledger.server.ledger_identity.recovery import recover_from_forks
 from roundledger.server.ledger_identity.witnesses import WitnessService
@@ -235,9 +237,11 @@ class Replica:
     async def _publish_state(self) -> None:
         while True:
             await self.applier.changes.wait_for_change()
-            if self._is_serving():
-                for listener in self._context.ledger_listeners:
-                    listener(self.state)
+            # The end of a fork changes no state, and an idle ledger has no later entry.
+            while not await self.applier.changes.wait_until(self._is_serving, REPORT_INTERVAL_MS):
+                pass
+            for listener in self._context.ledger_listeners:
+                listener(self.state)
 
     async def _propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         # A follower proposes only to a ledger that contains its anchor.
@@ -301,6 +305,7 @@ class Replica:
         self._certificates.bind_endpoints(self.service)
         self._notices.bind_endpoints(self.service)
         self._witnesses.bind_endpoints(self.service)
+        LostReplicaService(self._cluster).bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)

@@ -10,6 +10,7 @@ from typing import Any
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.log import LogDivergedError, StoredState
+from roundledger.consensus.membership import DeclaredLoss
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -117,6 +118,10 @@ class ReplicatedLog(LogView):
             self._core.get_leadership(self.term).hold_contradicted_log(self._core.own)
             self._flush_core()
         return self.last_index
+
+    def declare_loss(self, loss: DeclaredLoss) -> None:
+        self._get_reader()
+        self._core.log.declare_loss(loss)
 
     def yield_leadership(self) -> None:
         self._core.yield_leadership()

@@ -4,7 +4,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.leadership import Leadership
-from roundledger.consensus.messages import MembershipChange
+from roundledger.consensus.messages import Incarnation, LogPosition, MembershipChange
 from roundledger.consensus.status import (
     LogStatus,
     explain_commit_delay,
@@ -12,6 +12,7 @@ from roundledger.consensus.status import (
     explain_lost_logs,
     explain_stall,
 )
+from roundledger.protocol.replies import UnavailableError
 from roundledger.server.ledger_identity.log_identity import LogIdentity
 from roundledger.server.replica.log import endpoints
 from roundledger.server.replica.log.pending_reads import PendingReads
@@ -79,6 +80,18 @@ class LogView:
     def holds(self) -> tuple[MembershipChange, ...]:
         """The log's hold entries, also the uncommitted ones."""
         return self._core.log.membership.holds
+
+    def get_incarnation(self) -> Incarnation:
+        if self._reader is None:
+            raise UnavailableError("the replicated log is not running")
+        return self._core.own
+
+    def get_last_position(self) -> LogPosition:
+        return self._core.log.get_position(self.last_index)
+
+    def get_known_commit_index(self) -> int:
+        """Return the highest index that this replica, in any start, knows to be committed."""
+        return max(self._snapshot_index, self._core.log.anchor.log_index, self.commit_index)
 
     def list_member_nonces(self) -> list[int]:
         """A leader omits the processes that have not shown in its term that they are active."""

@@ -1,0 +1,108 @@
+"""The owner's declaration that a replica which did not survive a power cut is lost."""
+
+import asyncio
+
+import pytest
+
+from roundledger.owner.lost_replicas import declare_lost
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.lost_replicas import (
+    DECLARE_LOST,
+    LIST_PROCESSES,
+    DeclarationRequest,
+    LossDeclaration,
+)
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from tests.replica.cluster import ReplicaCluster, ScriptedAggregator, simulate
+from tests.simulation.loop import wait_until
+
+
+def cut_power(cluster, lost_indexes, images=(), aggregator_indexes=None):
+    """Restart the other machines, with the disk contents `images` by node name."""
+    for name in sorted(cluster.processes.keys() & cluster.disks.keys()):
+        cluster.kill_process(name)
+    for name, image in dict(images).items():
+        cluster.disks[name].restore_image(image)
+    indexes = [i for i in range(len(cluster.replica_names)) if i not in lost_indexes]
+    for index in indexes:
+        cluster.start_node(cluster.replica_names[index])
+    for index in indexes[:3] if aggregator_indexes is None else aggregator_indexes:
+        cluster.aggregators[index] = ScriptedAggregator(cluster, index)
+
+
+async def declare(cluster, *indexes):
+    session = cluster.create_session("owner")
+    session.retry_timeout_ms = 20_000
+    return await declare_lost(session, cluster.run, cluster.keyed_run.owner_key, indexes)
+
+
+@pytest.mark.parametrize(("replica_count", "lost_indexes"), [(3, [2]), (5, [4]), (5, [3, 4])])
+def test_run_goes_on_after_the_declaration_and_the_replica_may_return(replica_count, lost_indexes):
+    cluster = ReplicaCluster(replica_count=replica_count)
+
+    async def run_scenario():
+        await cluster.finalize_rounds(1)
+        assert not await declare(cluster, *lost_indexes)
+        cut_power(cluster, lost_indexes)
+        await asyncio.sleep(60)
+        assert "declare-lost" in (await cluster.fetch_status("replica-0")).waiting_for.message
+        assert await declare(cluster, *lost_indexes)
+        await cluster.finalize_rounds(1)
+        for index in lost_indexes:
+            cluster.start_node(cluster.replica_names[index])
+        await wait_until(
+            lambda: all(item.state.final_round == 2 for item in cluster.nodes.values())
+        )
+
+    cluster.run_scenario(run_scenario)
+
+
+@simulate(replica_count=5)
+async def test_declaration_names_exactly_the_absent_replicas(cluster):
+    cut_power(cluster, [3, 4])
+    await asyncio.sleep(1)
+    for indexes, message in ([4], "replica-3 is absent too"), ([2, 3, 4], "replica-2 answers"):
+        with pytest.raises(InvalidRequestError, match=message):
+            await declare(cluster, *indexes)
+
+
+@simulate()
+async def test_lost_replica_counts_with_an_empty_disk(cluster):
+    cut_power(cluster, [2], {"replica-1": {}})
+    await asyncio.sleep(1)
+    with pytest.raises(InvalidRequestError, match="a majority would have lost its data"):
+        await declare(cluster, 2)
+
+
+@simulate()
+async def test_one_aggregator_with_a_later_entry_prevents_the_declaration(cluster):
+    names = "replica-0", "replica-1", "aggregator-0", "aggregator-2"
+    images = {name: cluster.disks[name].copy_image() for name in names}
+    await cluster.finalize_rounds(2)
+    await asyncio.sleep(5)
+    cut_power(cluster, [2], images, aggregator_indexes=range(3))
+    await asyncio.sleep(1)
+    with pytest.raises(InvalidRequestError, match="aggregator-1 has seen a later entry"):
+        await declare(cluster, 2)
+
+
+@simulate()
+async def test_declaration_waits_for_the_aggregators(cluster):
+    cut_power(cluster, [2], aggregator_indexes=[0])
+    await asyncio.sleep(1)
+    with pytest.raises(UnavailableError, match="each aggregator group"):
+        await declare(cluster, 2)
+
+
+@simulate()
+async def test_declaration_is_void_after_a_restart(cluster):
+    cut_power(cluster, [2])
+    await asyncio.sleep(10)
+    nonces = (await cluster.call_node("replica-0", LIST_PROCESSES, Empty())).nonces
+    declaration = LossDeclaration(lost_indexes=(2,), nonces=nonces)
+    request = DeclarationRequest(cluster.keyed_run.owner_key.sign(cluster.run.run_id, declaration))
+    cluster.kill_process("replica-1")
+    cluster.start_node("replica-1")
+    await asyncio.sleep(10)
+    with pytest.raises(InvalidRequestError, match="repeat the command"):
+        await cluster.call_node("replica-0", DECLARE_LOST, request)
