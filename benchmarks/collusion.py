@@ -170,6 +170,7 @@ def run_seed(options, seed: int) -> Counter:
     model.has_high_leverage = options.high_leverage
     model.prefers_probation = options.probation_first
     model.run_tick()
+    model.play_attack(options.offline_round)
     model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
     totals = Counter(
@@ -186,6 +187,7 @@ def main() -> None:
     parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
     parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
     parser.add_argument("--offline", type=int, default=0, help="honest keys that leave at once")
+    parser.add_argument("--offline-round", type=int, default=0, help="final when they leave")
     parser.add_argument("--probation-first", action="store_true", help="returned keys fake first")
     parser.add_argument("--high-leverage", action="store_true", help="screens select every fake")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")

@@ -17,6 +17,7 @@ from roundledger.harness import behaviors
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.observer import LedgerObserver
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import (
@@ -121,7 +122,7 @@ def record_entry(observer: LedgerObserver, cheaters: dict[int, Cheater], outcome
         case entries.Finalize():
             print_progress(
                 f"{state.time_ms / 1000:.0f} s: round {state.final_round} of {state.last_round} is "
-                f"final, head {state.head_round}, {len(state.convictions)} convictions"
+                f"final, head {state.head_round}, {len(list_offenders(state))} convictions"
             )
 
 
@@ -184,7 +185,7 @@ async def measure_detection(options: argparse.Namespace) -> dict[str, object]:
     return {
         "persistent_fakes_finalized": summarize_cheats("persistent")["fakes_finalized"],
         "conspicuous_detection_rate": conspicuous["detection_rate"],
-        "honest_convictions": len(state.convictions.keys() - guilty_indexes),
+        "honest_convictions": len(set(list_offenders(state)) - guilty_indexes),
         "conspicuous_cheaters": conspicuous["cheaters"],
         **{item.cheat_name: summarize_cheats(item.cheat_name) for item in cheaters.values()},
         "host_count": options.hosts,

@@ -252,7 +252,8 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
     report = replay_export(
         export_path, owner.run.manifest.owner_key, thread_count=count_usable_cores()
     )
-    convicted = [conviction.participant_index for conviction in report.convictions]
+    convictions = (*report.convictions, *(item.conviction for item in report.pardons))
+    convicted = sorted({item.participant_index for item in convictions})
     if convicted != endurance_run.cheater_indexes:
         raise SystemExit(f"{convicted} were convicted, expected {endurance_run.cheater_indexes}")
 

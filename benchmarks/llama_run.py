@@ -24,6 +24,7 @@ from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.processes import start_child
 from roundledger.harness.scripted import ParticipantSpec
+from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.owner import settings
 from roundledger.owner.creation import create_run
 from roundledger.owner.signing import Owner
@@ -124,7 +125,11 @@ async def train_and_download(owner: Owner, directory: Path, options: argparse.Na
             "fakes_created": len(fakes),
             "fakes_finalized": await observer.count_finalized(fakes),
             "convictions": {
-                index: item.operation_name for index, item in observer.state.convictions.items()
+                item.participant_index: item.operation_name
+                for item in (
+                    *observer.state.convictions.values(),
+                    *(pardon.conviction for pardon in list_pardons(observer.state)),
+                )
             },
         }
         url, key = local_run.cluster.node_urls["replica-0"], owner.run.manifest.owner_key.hex()

@@ -4,6 +4,7 @@ A host takes part in every round and then equivocates about the first. That roun
 contributions, and every later round is recomputed.
 """
 
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.network.runtime import limit_blas_threads
 
 limit_blas_threads()
@@ -144,8 +145,8 @@ def measure_floor_seconds(contribution_count: int) -> float:
 
 def measure_rollback(options: argparse.Namespace) -> dict[str, object]:
     state, rollback_seconds = uvloop.run(run_rollback(options))
-    if list(state.convictions) != [0]:
-        raise SystemExit(f"participants {list(state.convictions)} were convicted, expected [0]")
+    if (offenders := list_offenders(state)) != [0]:
+        raise SystemExit(f"participants {offenders} were convicted, expected [0]")
     check_head_checkpoint(state, list(range(1, options.hosts)))
     recomputed_count = sum(
         contribution.accept_index > state.rollbacks[0].log_index

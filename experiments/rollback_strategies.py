@@ -14,6 +14,7 @@ import uvloop
 from benchmarks.audited_run import check_head_checkpoint, start_audited_run
 from benchmarks.reporting import print_result
 from benchmarks.rollback import build_settings, create_rollback_parser, send_equivocation
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.orders import Revoke
 
@@ -39,7 +40,7 @@ async def measure_strategy(options: argparse.Namespace) -> dict[str, object]:
             send_proof(0, batch), send_proof(1, batch if gap <= batch else gap + batch)
         )
         state = await observer.wait_for_state(
-            lambda state: len(state.convictions) == 2 and state.head_round == options.rounds
+            lambda state: len(list_offenders(state)) == 2 and state.head_round == options.rounds
         )
         seconds = time.monotonic() - start_seconds
     check_head_checkpoint(state, list(range(2, options.hosts)))

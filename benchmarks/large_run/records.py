@@ -4,6 +4,7 @@ import time
 
 from msgspec import Struct, field
 
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
@@ -40,7 +41,7 @@ class LedgerRecord(Struct):
     def add_entry(self, state: LedgerState, outcome: Outcome) -> None:
         self.entry_times[state.log_index] = time.time()
         self.entry_ledger_ms[state.log_index] = state.time_ms
-        self.rollbacks, self.convicted_indexes = state.rollbacks, sorted(state.convictions)
+        self.rollbacks, self.convicted_indexes = state.rollbacks, sorted(set(list_offenders(state)))
         if outcome.final_round:
             self.final_rounds.append(outcome.final_round)
         match None if outcome.rejection else outcome.command:
