@@ -32,7 +32,7 @@ def encode_parquet(columns):
     return output.getvalue().to_pybytes()
 
 
-def get_init_error(*arguments):
+def get_creation_error(*arguments):
     """The list of the data files can precede the error."""
     result = run_command(*arguments)
     assert result.returncode == 1
@@ -112,7 +112,7 @@ def test_init_takes_directories_globs_a_validation_set_and_a_licence(tmp_path, m
 def test_bad_data_is_refused(tmp_path, model_path, name, content, message):
     (tmp_path / name).write_bytes(content)
     options = "--model", model_path, "--data", tmp_path / name
-    assert message in get_init_error("init", tmp_path / "run", *options)
+    assert message in get_creation_error("init", tmp_path / "run", *options)
 
 
 @pytest.mark.parametrize(
@@ -188,7 +188,7 @@ def test_concurrent_init_leaves_the_staged_shards_alone(tmp_path, model_path, mo
     def write_and_repeat_command(*arguments):
         recipe = write_dataset(*arguments)
         monkeypatch.setattr(ModelPreparation, "write_dataset", write_dataset)
-        assert "another process" in get_init_error(*command)
+        assert "another process" in get_creation_error(*command)
         return recipe
 
     monkeypatch.setattr(ModelPreparation, "write_dataset", write_and_repeat_command)

@@ -21,9 +21,9 @@ from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import load_default_text
-from tests.integration.llama.test_creation import read_tokens
+from tests.integration.llama.test_creation import get_creation_error, read_tokens
 from tests.owner.test_hand_over import edit_run_file
-from tests.support.commands import run_command, run_failing, run_json, start_cluster
+from tests.support.commands import run_command, run_json, start_cluster
 
 TEXT = load_default_text().decode()[:100_000]
 
@@ -142,7 +142,7 @@ def test_a_successor_with_other_data_needs_another_mirror(path, tmp_path):
     run_json("init", run_path)
     (path / "text.txt").write_text(TEXT[1000:])
     with start_cluster(run_path):
-        assert "model.dataset_url" in run_failing("hand-over", run_path, tmp_path / "next")
+        assert "model.dataset_url" in get_creation_error("hand-over", run_path, tmp_path / "next")
 
 
 def write_tokenizer(path, kind):
@@ -269,7 +269,7 @@ def create_edited_run(path, data_name, **settings):
 def test_a_successor_with_the_same_data_needs_another_mirror(path, tmp_path):
     run_path = create_edited_run(path, "text.txt", dataset_url="'https://mirror.invalid/data'")
     with start_cluster(run_path):
-        assert "model.dataset_url" in run_failing("hand-over", run_path, tmp_path / "next")
+        assert "model.dataset_url" in get_creation_error("hand-over", run_path, tmp_path / "next")
         run_json("data", "exclude", run_path, "--bytes", "0-99")
         assert "another run" in run_command("data", "remove", run_path).stderr
 

@@ -15,6 +15,7 @@ from transformers import LlamaForCausalLM
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
 from roundledger.verify.checkpoint_files import load_checkpoint
+from tests.integration.llama.test_creation import get_creation_error
 from tests.support.commands import run_failing, run_json, start_cluster
 from tests.support.restores import imitate_volume_snapshot
 
@@ -147,6 +148,6 @@ def test_a_hand_over_finds_an_excluded_document_in_other_tokens(finished_run, tm
         run_file.write_text(run_file.read_text().replace(str(path), str(tmp_path)))
         other_text = text[::-1][:50_000]
         (tmp_path / "text.txt").write_text(f"{other_text}{document}{other_text}")
-        assert "excluded data" in run_failing("hand-over", run_path, tmp_path / "next")
+        assert "excluded data" in get_creation_error("hand-over", run_path, tmp_path / "next")
         (tmp_path / "text.txt").write_text(other_text)
         run_json("hand-over", run_path, tmp_path / "next")

@@ -14,7 +14,7 @@ from roundledger.training.device_test import verify_device
 from roundledger.training.llama import fused
 from roundledger.training.llama.runtime import load_backend
 from roundledger.training.registry import load_program
-from tests.integration.llama.test_creation import JSON_LINES, get_init_error
+from tests.integration.llama.test_creation import JSON_LINES, get_creation_error
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import run_failing, run_json
 
@@ -67,7 +67,7 @@ def test_init_signs_nothing_if_its_two_executions_differ(tmp_path, model_path, m
     results = [(bytes(32),), (b"a" * 32,)]
     monkeypatch.setattr(signed_test, "compute_test_digests", Mock(side_effect=results))
     draft_run(tmp_path, model_path)
-    assert "check this machine's memory" in get_init_error("init", tmp_path)
+    assert "check this machine's memory" in get_creation_error("init", tmp_path)
     assert not (tmp_path / "manifest.bin").exists()
 
 
