@@ -14,7 +14,7 @@ from roundledger.protocol.rpc import NodeRole
 from tests.simulation.checkers.monitor import MAX_CLOCK_ERROR_MS
 from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
 from tests.simulation.injector import DURATIONS_MS
-from tests.simulation.loop import DEFAULT_THREAD_DELAY_MS
+from tests.simulation.loop import DEFAULT_THREAD_DELAY_MS, wait_until
 from tests.simulation.simulation import POLL_INTERVAL_MS
 
 TRIGGER_COMMANDS = (
@@ -331,6 +331,7 @@ async def destroy_machine(injector):
         simulation.monitor.counts["run_ended_without_a_machine"] += 1
     elif injector.random.random() < 0.5 and await _declare_lost(simulation, names[0]):
         injector.record_fault("declared_loss", names[0])
+        await wait_until(lambda: _is_suspended(simulation, names[0]), 10_000, POLL_INTERVAL_MS)
     else:
         # This is the one wait of docs/promises.md that needs an operator.
         simulation.destroyed_names = []

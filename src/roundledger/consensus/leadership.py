@@ -127,8 +127,12 @@ class Leadership:
         absences_ms = sorted([0, *(progress.absence_ms for progress in self.progress.values())])
         majority_absence_ms = max(absences_ms[self._log.membership.majority - 1], contact_age_ms)
         limit_ms = max(self._settings.suspend_timeout_ms, 2 * majority_absence_ms)
+        loss = self._log.membership.loss
+        lost_limit_ms = min(limit_ms, max(self._settings.peer_timeout_ms, 2 * majority_absence_ms))
         for replica_index, progress in self.progress.items():
-            is_overdue = progress.absence_ms >= limit_ms
+            # Until it is suspended, another restart would need another declaration.
+            is_lost = loss and replica_index in loss.lost_indexes and progress.reply is None
+            is_overdue = progress.absence_ms >= (lost_limit_ms if is_lost else limit_ms)
             if not is_overdue or not self._log.membership.can_suspend(replica_index):
                 progress.write_test_index = 0
             elif not progress.write_test_index:

@@ -53,7 +53,7 @@ def _iterate_fixed_values(
     for name in ("update_codec", "delta_codec"):
         if codec := getattr(training, name):
             yield name, codec.build_spec(), getattr(recipe, name)
-    yield "replica_count", settings.cluster.replica_count, len(manifest.replica_keys)
+    yield "replica_count", settings.cluster.count_replicas(), len(manifest.replica_keys)
     groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
     yield "the aggregators of each stripe", groups, manifest.stripe_groups
 

@@ -13,6 +13,7 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import Addresses
 from roundledger.training.layout import compute_stripe_groups
 
+DEFAULT_COPY_COUNT = 3
 LOOPBACK_HOST = "127.0.0.1"
 _HOST_NAME = re.compile(r"(?=.{1,253}$)([a-z0-9_-]{1,63}\.)*(?![0-9]+$)[a-z0-9_-]{1,63}")
 
@@ -74,17 +75,19 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     machines = list(dict.fromkeys(hosts + referee_hosts))
     if len(set(map(is_loopback, machines))) != 1:
         raise ConfigurationError(f"{machines=} mixes loopback with other addresses")
-    aggregator_count = cluster.aggregator_count or max(cluster.replica_count, len(hosts))
-    copy_count = cluster.copy_count or min(cluster.replica_count, aggregator_count)
+    aggregator_count = cluster.aggregator_count or max(cluster.count_replicas(), len(hosts))
+    copy_count = cluster.copy_count or min(
+        cluster.replica_count or DEFAULT_COPY_COUNT, aggregator_count
+    )
     if aggregator_count > stripe_count * copy_count and cluster.aggregator_count:
         raise ConfigurationError(
             f"{aggregator_count=} exceeds {stripe_count=} times {copy_count=}, "
             "so an aggregator would hold nothing"
         )
     aggregator_count = min(aggregator_count, stripe_count * copy_count)
-    default_referee_count = min(len(referee_hosts), compute_majority(cluster.replica_count))
+    default_referee_count = min(len(referee_hosts), compute_majority(cluster.count_replicas()))
     node_counts = {
-        NodeRole.REPLICA: cluster.replica_count,
+        NodeRole.REPLICA: cluster.count_replicas(),
         NodeRole.AGGREGATOR: aggregator_count,
         NodeRole.REFEREE: cluster.referee_count or default_referee_count,
     }

@@ -277,11 +277,11 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Host names or IP addresses. Node i of each role runs on machine i, wrapping around.
     # Empty: all nodes run on this machine and are reachable only from it.
     machines: Annotated[tuple[str, ...], Meta(max_length=MAX_NODE_COUNT)] = ()
-    # A majority of the replicas must be up. Use 5 in production.
-    replica_count: Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)] = 3
+    # A majority of the replicas must be up. Default: 5 on five or more machines, otherwise 3.
+    replica_count: Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)] | None = None
     # Default: one for each replica or machine, as far as there are copies of stripes to hold.
     aggregator_count: NodeCount | None = None
-    # The number of aggregators that hold each stripe. Default: replica_count.
+    # The number of aggregators that hold each stripe. Default: replica_count if set, otherwise 3.
     copy_count: NodeCount | None = None
     # One referee must be up. Default: 1 on one machine, otherwise a majority of replica_count.
     referee_count: NodeCount | None = None
@@ -297,6 +297,10 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     beacon_length: Annotated[int, Meta(ge=SEGMENT_LENGTH, le=2**26)] = (
         DEFAULT_SEGMENT_COUNT * SEGMENT_LENGTH
     )
+
+    def count_replicas(self) -> int:
+        """With five, one replica can restart just after another has failed."""
+        return self.replica_count or (5 if len(self.machines) >= 5 else 3)
 
 
 class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):

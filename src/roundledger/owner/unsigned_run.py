@@ -86,7 +86,7 @@ class UnsignedRun:
         self._extensions = extensions
         self._owner_seed = predecessor.get_seed() if predecessor else generate_seed()
         self._owner_key = SigningKey(self._owner_seed)
-        self._replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
+        self._replica_seeds = [generate_seed() for _ in range(settings.cluster.count_replicas())]
         segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
         self._beacon = build_beacon_chain(generate_seed(), segment_count)
         digests = (bytes(DIGEST_BYTES),) * recipe.stripe_count
