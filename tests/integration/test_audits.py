@@ -5,7 +5,6 @@ from contextlib import ExitStack
 
 import pytest
 
-from roundledger.client.invitation import parse_invitation
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.fleet_messages import ParticipantSpec
 from roundledger.ledger.audits.dealer import Dealer
@@ -39,16 +38,13 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
     async def play_scenario():
         async with start_test_run(tmp_path / "run", 6) as test_run:
             path, fleet, tokens = tmp_path / "run", test_run.fleet, []
-            for options in (
-                ["--operator", "Lab A", "--count", 2],
-                ["--operator", " lab  a"],
-                ["--count", 3],
-            ):
+            # The ledger then assigns the indexes 3 to 5 to the operator's keys.
+            *invitations, faulty = test_run.owner.create_invitations(3, is_auditor=True)
+            for options in (["--operator", "Lab A", "--count", 2], ["--operator", " lab  a"]):
                 tokens += (await run_cli("invite", path, *options))["invites"]
-            for index, token in enumerate(tokens[:3]):
+            for index, token in enumerate(tokens):
                 arguments = "join", token, "--state-directory", tmp_path / f"volunteer-{index}"
                 volunteers.enter_context(start_command(tmp_path / f"join-{index}.log", *arguments))
-            *invitations, faulty = map(parse_invitation, tokens[3:])
             faulty_spec = ParticipantSpec(faulty, (CorruptOperation(first_round=2),))
             await fleet.start_participants([*map(ParticipantSpec, invitations), faulty_spec])
             await test_run.wait_for_state(
@@ -56,11 +52,11 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
                     state.convictions and state.final_round >= state.rollbacks[-1].first_round + 16
                 )
             )
-            assert "is not convicted" in await asyncio.to_thread(run_failing, "pardon", path, 4)
-            await run_cli("pardon", path, 5)
+            assert "is not convicted" in await asyncio.to_thread(run_failing, "pardon", path, 1)
+            await run_cli("pardon", path, 2)
             await fleet.start_participants([ParticipantSpec(faulty)])
             await test_run.wait_for_state(
-                lambda state: state.participants[5].credited_round_count > 4
+                lambda state: state.participants[2].credited_round_count > 4
             )
             report = await end_and_verify(test_run, tmp_path)
             return report, test_run.observer.final_rounds
@@ -68,8 +64,8 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
     with ExitStack() as volunteers:
         report, final_rounds = asyncio.run(play_scenario())
     slots = [slot for final_round in final_rounds[1:] for slot in final_round.contributions]
-    assert {i for slot in slots if slot.host_index < 3 for i in slot.auditor_indexes} <= {3, 4, 5}
-    assert [len(slot.auditor_indexes) for slot in slots if slot.host_index == 5][:4] == [2] * 4
+    assert {i for slot in slots if slot.host_index > 2 for i in slot.auditor_indexes} <= {0, 1, 2}
+    assert [len(slot.auditor_indexes) for slot in slots if slot.host_index == 2][:4] == [2] * 4
     assert report.checked_counts["audit_draws"] > len(slots)
     monkeypatch.setattr(Dealer, "is_repeated", lambda *_: True)
     with pytest.raises(VerificationError, match="does not follow from the beacon"):

@@ -1,7 +1,7 @@
 """Runs every command and Python snippet of README.md and docs/. It needs bash, curl and make.
 
-Each page's commands run in order, in one directory. `URL`, `KEY` and `INVITE` stand for a live run.
-A command that cannot run here must be in `SKIPPED_COMMANDS`.
+Each page's commands run in order, in one directory. `URL`, `KEY`, `INVITE` and `DIR` stand for a
+live run. A command that cannot run here must be in `SKIPPED_COMMANDS`.
 """
 
 import asyncio
@@ -20,13 +20,24 @@ from roundledger.harness.behaviors.hosts import CorruptOperation
 from roundledger.owner.settings import TrainingSettings
 from tests.client.scenarios import SMALL_DECODER
 from tests.cluster.support import start_test_run
-from tests.support.commands import TIMEOUT_SECONDS, run_json, start_cluster
+from tests.support.commands import (
+    TIMEOUT_SECONDS,
+    create_small_run,
+    list_reader_options,
+    run_json,
+    start_cluster,
+    start_nodes,
+    start_volunteer,
+    wait_for_status,
+)
 from tests.support.documentation import PAGES, ROOT, list_commands, list_python_snippets
+from tests.support.ports import find_free_ports
 from tests.support.runs import TEST_TEXT
 
 # The examples name host 17 in round 40, and the conviction of participant 16.
 HOST_COUNT, FINAL_ROUND, CHEATER_INDEX = 18, 40, 16
 
+RECOVERY_PATTERN = r"retire my-run|my-export|backup my-run|^roundledger up new-run"
 # The reason for not running each command that matches a pattern.
 SKIPPED_COMMANDS = {
     r"^(useradd|systemctl|journalctl) |/(etc|opt)/roundledger": "it needs root on a server",
@@ -34,6 +45,7 @@ SKIPPED_COMMANDS = {
     r"^roundledger loadtest .* --attach": "it needs the deployed machines",
     r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
     r"^roundledger hand-over .*&&": "the page's run has no final round; another test hands over",
+    RECOVERY_PATTERN: "the page's run has no final round; `test_recovery_commands` runs them",
     r"--model HuggingFaceTB/": "it needs the Hub; tests/integration/llama uses a local model",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
@@ -79,6 +91,7 @@ def fill_placeholders(tmp_path_factory):
         if "INVITE" in command:
             (invitation,) = owner.create_invitations(1, is_auditor=True)
             command = re.sub(r"\bINVITE\b", format_invitation(invitation), command)
+        command = re.sub(r"(?<!--directory )\bDIR\b", str(owner.directory.path), command)
         command = re.sub(r"\bKEY\b", owner.key.public_key.hex(), command)
         return re.sub(r"\bURL\b", cluster["node_urls"]["replica-0"], command)
 
@@ -128,6 +141,27 @@ def test_commands(page, fill_placeholders):
                 line = line.replace("curl ", "curl --fail ")
                 arguments = ["bash", "-e", "-o", "pipefail", "-c", line]
                 assert subprocess.call(arguments, timeout=TIMEOUT_SECONDS) == 0, command
+
+
+@pytest.mark.usefixtures("working_directory")
+def test_recovery_commands(tmp_path):
+    commands = list_commands(ROOT / "docs/owner.md")
+    retire, export, backup, restore, start = filter(re.compile(RECOVERY_PATTERN).search, commands)
+    create_small_run(path := tmp_path / "my-run", replica_count=1, first_port=find_free_ports())
+    url, _, key = options = list_reader_options(path)
+
+    def run_line(command):
+        line = command.replace("URL", url).replace("KEY", key)
+        subprocess.run(["bash", "-e", "-c", line], check=True, timeout=TIMEOUT_SECONDS)
+
+    with start_nodes(path), start_volunteer(path, "host"):
+        wait_for_status(path, lambda status: status["final_round"])
+        for command in (backup, retire, export):
+            run_line(command)
+        run_json("fetch", *options, "--output", "checkpoint")
+    run_line(restore)
+    with run_in_background(start, "All nodes are ready"):
+        assert run_json("status", "new-run")["owner_key"] == key
 
 
 async def run_snippets(snippets, path):
