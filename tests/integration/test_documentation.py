@@ -46,6 +46,7 @@ SKIPPED_COMMANDS = {
     r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
     r"^roundledger hand-over .*&&": "the page's run has no final round; another test hands over",
     RECOVERY_PATTERN: "the page's run has no final round; `test_recovery_commands` runs them",
+    r"^roundledger declare-lost DIR": "it needs a lost replica; tests/replica declares one",
     r"--model HuggingFaceTB/": "it needs the Hub; tests/integration/llama uses a local model",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
