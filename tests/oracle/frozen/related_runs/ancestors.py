@@ -1,0 +1,72 @@
+"""The status of each ancestor's checkpoint. Its advisories and withdrawals only accumulate."""
+
+from collections.abc import Sequence
+from itertools import takewhile
+
+from msgspec.structs import replace
+
+from roundledger.protocol.certificates import AncestorStatus
+from roundledger.protocol.related_runs import merge_statuses
+from tests.oracle.frozen.related_runs.state import Ancestor
+from tests.oracle.frozen.related_runs.verdicts import list_verdicts
+from tests.oracle.frozen.state import LedgerState
+
+# Bounds the state and each certificate. Readers ask earlier ancestors themselves.
+MAX_ANCESTOR_COUNT = 256
+
+
+def find_depth(state: LedgerState, run_id: bytes) -> int | None:
+    """Return 0 for the parent, 1 for its parent, and so on."""
+    ancestors = enumerate(state.related.ancestors)
+    return next((depth for depth, item in ancestors if item.link.run_id == run_id), None)
+
+
+def count_own_ancestors(state: LedgerState) -> int:
+    """Count the nearest ancestors that the owner handed over. Only those share participants."""
+    owner_key, ancestors = state.manifest.owner_key, state.related.ancestors
+    return len(list(takewhile(lambda item: item.owner_key == owner_key, ancestors)))
+
+
+def update_ancestors(
+    ancestors: Sequence[Ancestor],
+    depth: int,
+    statuses: Sequence[AncestorStatus],
+    as_of_index: int,
+) -> list[Ancestor]:
+    """Return `ancestors` after the one at `depth` has stated its own and its ancestors' status."""
+    result, is_newer = list(ancestors), as_of_index >= ancestors[depth].as_of_index
+    for index, status in enumerate(statuses, depth):
+        if index == len(result) or result[index].link.run_id != status.run_id:
+            break
+        held = result[index]
+        # An ancestor's own statement is newer than what its successor has logged of it.
+        is_preferred = is_newer and (index == depth or not held.as_of_index or status.is_closed)
+        merged = merge_statuses(held.status, status, is_preferred) if held.status else status
+        result[index] = replace(held, status=merged)
+        if (
+            status.parent
+            and status.parent_owner_key
+            and index + 1 == len(result) < MAX_ANCESTOR_COUNT
+        ):
+            result.append(Ancestor(status.parent, status.parent_owner_key, status.parent_urls))
+    result[depth] = replace(result[depth], as_of_index=max(as_of_index, result[depth].as_of_index))
+    return result
+
+
+def list_ancestor_statuses(state: LedgerState) -> tuple[AncestorStatus, ...]:
+    """Return what certificates say about the ancestors."""
+    ancestors = list(takewhile(lambda item: item.status, state.related.ancestors))
+    verdicts = list_verdicts(state) if ancestors else ()
+    false_passes = [item for item in verdicts if item.has_false_pass and item.is_inherited]
+    own_count, statuses = count_own_ancestors(state), []
+    for depth, ancestor in enumerate(ancestors):
+        assert ancestor.status
+        earlier_ids = {item.link.run_id for item in state.related.ancestors[depth:]}
+        indexes = {
+            item.conviction.participant_index
+            for item in (false_passes if depth < own_count else ())
+            if item.run_id not in earlier_ids and item.verdict_id not in ancestor.recounted_ids
+        }
+        count = max(len(indexes), ancestor.status.false_passer_count)
+        statuses.append(replace(ancestor.status, false_passer_count=count))
+    return tuple(statuses)

@@ -1,0 +1,177 @@
+"""The entries that log another run's report or a closing statement.
+
+Each is rejected unless it changes something, so anybody may repeat one.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from roundledger.protocol.certificates import AncestorStatus
+from roundledger.protocol.closing import ClosingStatement, build_closed_status
+from roundledger.protocol.entries import RecordClosing, RecordReport
+from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.manifest import Manifest, compute_run_id
+from roundledger.protocol.related_runs import KeyVerdict, VerdictReport, build_status
+from tests.oracle.frozen.audits.pardons import record_disproved_pass
+from tests.oracle.frozen.related_runs.ancestors import (
+    count_own_ancestors,
+    find_depth,
+    list_ancestor_statuses,
+    update_ancestors,
+)
+from tests.oracle.frozen.related_runs.state import Ancestor, ImportedVerdict
+from tests.oracle.frozen.related_runs.verdicts import select_new_verdicts
+from tests.oracle.frozen.rollback import apply_convictions
+from tests.oracle.frozen.state import LedgerState, RejectedCommandError
+
+
+class NoEffectError(RejectedCommandError):
+    """The ledger already holds all that the command states."""
+
+
+@dataclass(frozen=True)
+class _Effect:
+    run_id: bytes
+    ancestors: list[Ancestor]
+    verdicts: list[KeyVerdict]
+    is_from_ancestor: bool = False
+
+
+def _build_ancestor_effect(
+    state: LedgerState,
+    depth: int,
+    manifest: Manifest,
+    statuses: Sequence[AncestorStatus],
+    as_of_index: int,
+    verdicts: Sequence[KeyVerdict],
+) -> _Effect:
+    run_id = state.related.ancestors[depth].link.run_id
+    ancestors = update_ancestors(state.related.ancestors, depth, statuses, as_of_index)
+    # A stranger's run could name any key of this one.
+    if manifest.owner_key != state.manifest.owner_key or depth >= count_own_ancestors(state):
+        verdicts = ()
+    ids = (i.verdict_id for i in verdicts if i.has_false_pass and i.run_id != run_id)
+    recounted_ids = tuple(dict.fromkeys((*ancestors[depth].recounted_ids, *ids)))
+    ancestors[depth] = replace(ancestors[depth], recounted_ids=recounted_ids)
+    return _Effect(run_id, ancestors, select_new_verdicts(state, verdicts), True)
+
+
+def _judge_other_round(state: LedgerState, depth: int, report: VerdictReport) -> _Effect:
+    """A volunteer's report from before a restore can add verdicts and advisories, but no count."""
+    notice, ancestor = report.notice.body, state.related.ancestors[depth]
+    advisories = notice.finalization.advisories if notice.finalization else ()
+    advisories = tuple(i for i in advisories if i.slot.round_number <= ancestor.link.round_number)
+    statuses = [replace(ancestor.status, advisories=advisories)] if ancestor.status else []
+    return _build_ancestor_effect(state, depth, report.manifest.body, statuses, 0, notice.verdicts)
+
+
+def _judge_report(state: LedgerState, report: VerdictReport) -> _Effect:
+    manifest, notice = report.manifest.body, report.notice.body
+    run_id, finalization = compute_run_id(manifest), notice.finalization
+    if len(notice.key_replacements) < state.related.key_replacement_counts.get(run_id, 0):
+        raise RejectedCommandError(f"run {run_id.hex()} has replaced a key that signed the report")
+    if (depth := find_depth(state, run_id)) is None:
+        is_successor = manifest.parent and manifest.parent.run_id == state.run_id
+        if not is_successor or manifest.owner_key != state.manifest.owner_key:
+            raise RejectedCommandError(f"run {run_id.hex()} is no ancestor or successor")
+        return _Effect(run_id, state.related.ancestors, select_new_verdicts(state, notice.verdicts))
+    link = state.related.ancestors[depth].link
+    if finalization is None or finalization.round_number != link.round_number:
+        return _judge_other_round(state, depth, report)
+    if finalization.checkpoint.compute_digest() != link.checkpoint_digest:
+        raise RejectedCommandError(
+            f"run {run_id.hex()} certifies another checkpoint of round {link.round_number} than "
+            "the one that its successor continues"
+        )
+    status = replace(build_status(manifest, finalization), is_closed=notice.is_retired)
+    statuses, as_of_index = (status, *finalization.ancestors), finalization.as_of.log_index
+    return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, notice.verdicts)
+
+
+def _judge_closing(state: LedgerState, closing: ClosingStatement) -> _Effect:
+    manifest, finalization = closing.certificate.manifest.body, closing.certificate.finalization
+    if (run_id := compute_run_id(manifest)) == state.run_id:
+        if not state.is_retired:
+            raise RejectedCommandError("the run is not retired, so it has no closing statement")
+        return _Effect(run_id, state.related.ancestors, [])
+    if (depth := find_depth(state, run_id)) is None:
+        raise RejectedCommandError(
+            f"run {run_id.hex()} is no known ancestor; submit the nearer ones' statements first"
+        )
+    link = state.related.ancestors[depth].link
+    if not closing.admits_checkpoint(link.round_number, link.checkpoint_digest):
+        raise RejectedCommandError(
+            f"the closed run lacks the checkpoint of round {link.round_number} that its "
+            "successor continues"
+        )
+    status = build_closed_status(closing, link.round_number)
+    statuses, as_of_index = (status, *finalization.ancestors), finalization.as_of.log_index
+    return _build_ancestor_effect(state, depth, manifest, statuses, as_of_index, closing.verdicts)
+
+
+def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) -> _Effect:
+    if not state.rules.logs_ancestors:
+        raise RejectedCommandError("only a ledger of revision 2 logs reports and closings")
+    related = state.related
+    if isinstance(command, RecordReport):
+        effect = _judge_report(state, command.report)
+        replacement_count = len(command.report.notice.body.key_replacements)
+        is_new = replacement_count > related.key_replacement_counts.get(effect.run_id, 0)
+    else:
+        effect = _judge_closing(state, command.closing.body)
+        is_new = effect.run_id not in related.closings
+    if state.is_retired:
+        effect.verdicts.clear()
+    if not (is_new or effect.verdicts or effect.ancestors != related.ancestors):
+        raise NoEffectError(f"the ledger already holds this of run {effect.run_id.hex()}")
+    return effect
+
+
+def check_related_command(state: LedgerState, command: RecordReport | RecordClosing) -> None:
+    _judge_command(state, command)
+
+
+def apply_related_command(state: LedgerState, command: RecordReport | RecordClosing) -> None:
+    effect, related = _judge_command(state, command), state.related
+    statuses, related.ancestors = list_ancestor_statuses(state), effect.ancestors
+    if isinstance(command, RecordReport):
+        replacements = command.report.notice.body.key_replacements
+    else:
+        replacements = command.closing.body.certificate.finalization.key_replacements
+        related.closings[effect.run_id] = command.closing
+    counts = related.key_replacement_counts
+    counts[effect.run_id] = max(len(replacements), counts.get(effect.run_id, 0))
+    for verdict in effect.verdicts:
+        # No pardon restores a voided pass, so a successor's pardon does not hold in its ancestors.
+        is_pending = not (effect.is_from_ancestor and verdict.is_pardoned)
+        imported = ImportedVerdict(verdict, state.log_index, is_pending)
+        related.verdicts.setdefault(verdict.conviction.participant_index, []).append(imported)
+    convict_enrolled_keys(state, [item.conviction.participant_index for item in effect.verdicts])
+    if statuses != list_ancestor_statuses(state):
+        state.certificate_link = state.link
+
+
+def convict_enrolled_keys(state: LedgerState, indexes: Sequence[ParticipantIndex]) -> None:
+    """Apply the pending verdicts on `indexes`. Call also after an enrollment."""
+    verdicts: list[KeyVerdict] = []
+    for index in filter(state.participants.__contains__, indexes):
+        invite = state.participants[index].invite_id, state.participants[index].audits.invite_key
+        for item in state.related.verdicts.get(index, ()):
+            is_same_key = (item.verdict.invite_id, item.verdict.invite_key) == invite
+            if item.is_pending and is_same_key and not state.is_retired:
+                verdicts.append(item.verdict)
+            item.is_pending = False
+    convictions = {
+        index: Conviction(index, state.log_index, Offence.RELATED_RUN, item.conviction.slot, None)
+        for item in verdicts
+        if (index := item.conviction.participant_index) not in state.convictions
+    }
+    if convictions:
+        apply_convictions(state, list(convictions.values()))
+    for verdict in verdicts:
+        if verdict.has_false_pass:
+            conviction = verdict.conviction
+            record_disproved_pass(state, conviction.participant_index, conviction.slot)

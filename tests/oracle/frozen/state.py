@@ -1,0 +1,479 @@
+"""The state that applying a ledger prefix produces.
+
+It holds the non-final rounds only, so its size does not depend on the length of the run. Only
+`transition.apply_entry` changes it; every other package reads it.
+"""
+
+from bisect import bisect_right
+from collections.abc import Collection, Iterable, Iterator, KeysView
+from itertools import takewhile
+
+import msgspec
+from msgspec import Struct, field
+
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.audits import Challenge
+from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.enrollment import InviteId
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.history import (
+    Advisory,
+    ChainLink,
+    CommittedRound,
+    Conviction,
+    Finding,
+    Rollback,
+    StruckContribution,
+    Taint,
+    Variation,
+)
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    LogIndex,
+    ParticipantIndex,
+    RoundNumber,
+)
+from roundledger.protocol.losses import LossHistory, RoundLoss
+from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
+from roundledger.protocol.orders import Order, RemoveData
+from roundledger.protocol.replies import Position
+from roundledger.protocol.rules import Rules
+from roundledger.protocol.schedule import Schedule
+from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, Exclusion, RemovedChunks
+from tests.oracle.frozen.audits.state import (
+    Audit,
+    AuditState,
+    ContributionAudits,
+    ParticipantAudits,
+    RoundAudits,
+    create_audit_state,
+)
+from tests.oracle.frozen.related_runs.state import RelatedRuns, create_related_runs
+
+
+class RejectedCommandError(RoundledgerError):
+    """A command's precondition does not hold. It is raised before anything changes."""
+
+
+class ChallengeLimitError(RejectedCommandError):
+    """The challenge can open once the auditor's earlier one has a verdict."""
+
+
+class Participant(Struct, array_like=True, gc=False):
+    public_key: PublicKey
+    enroll_index: LogIndex
+    is_host: bool
+    is_auditor: bool
+    audits: ParticipantAudits
+    credited_round_count: int = 0
+    # No earlier round holds its work or its passes.
+    first_round: int = 1
+    invite_id: InviteId | None = None
+    # Its invite named its index, so a parent run may have had it.
+    has_fixed_index: bool = True
+
+
+class Contribution(Struct, array_like=True, gc=False):
+    contribution_id: ContributionId
+    signed_header: SignedHeader
+    accept_index: LogIndex
+    audits: ContributionAudits = field(default_factory=ContributionAudits)
+    # Those that won by a fraud proof, which judges a challenger only up to one operation.
+    unconfirmed_challenges: tuple[Challenge, ...] = ()
+    # The log index at which a conviction or a variation took it out of its slot. Version 2 only.
+    strike_index: LogIndex | None = None
+    finding: Finding | None = None
+
+    @property
+    def header(self) -> Header:
+        return self.signed_header.body
+
+    @property
+    def is_reexecuted(self) -> bool:
+        return self.audits.is_reexecuted
+
+    @property
+    def is_substituted(self) -> bool:
+        """An executor can fake one kind of work only, so a pass never covers the other kind."""
+        header = self.signed_header.body
+        return header.executor_index != header.slot.host_index
+
+    def fills_slot_at(self, log_index: LogIndex) -> bool:
+        """Not for a contribution that was abandoned with its base."""
+        return self.accept_index < log_index < (self.strike_index or log_index + 1)
+
+
+class Dispute(Struct):
+    open_index: LogIndex
+    challenge: Signed[Challenge]
+    stripe_weights: tuple[Digest, ...]
+    # False for the one challenge that an auditor may choose freely.
+    is_assigned: bool
+    is_final: bool
+    # The auditors who had passed the header.
+    auditor_indexes: tuple[ParticipantIndex, ...]
+    # See `Contribution`, which the state can drop before the verdict.
+    unconfirmed_challenges: tuple[Challenge, ...]
+    # The latest round opened at the time of the challenge. It holds no later round.
+    last_held_round: RoundNumber
+
+    @property
+    def header(self) -> Header:
+        return self.challenge.body.header.body
+
+    def holds_round(self, round_: "Round") -> bool:
+        accused = self.header.executor_index
+        takes_part = accused in round_.host_indexes or accused in round_.substitute_indexes
+        return takes_part and round_.round_number <= self.last_held_round
+
+
+class Base(Struct):
+    """The weights on which the hosts of a round compute."""
+
+    # Of the round before, in the lineage or abandoned since. None: the initial checkpoint.
+    commit: CommittedRound | None
+    stripe_weights: tuple[Digest, ...]
+    digest: Digest
+    # The entry that set it.
+    log_index: LogIndex
+    # A disproved update influenced it, so the round's next opening replaces it.
+    is_tainted: bool = False
+
+
+class Round(Struct):
+    """A round that has opened and is not final. It outlives rollbacks."""
+
+    round_number: RoundNumber
+    audits: RoundAudits
+    base: Base
+    # Only `lifecycle.advance_phase` changes it.
+    phase: Phase = Phase.ABANDONED
+    open_index: LogIndex = LogIndex(0)
+    opened_ms: int = 0
+    deadline_ms: int = 0
+    # The per-stripe digests of every base on which it has opened, for audits that survive.
+    stripe_weights: dict[bytes, tuple[Digest, ...]] = field(default_factory=dict)
+
+    # Unconvicted hosts with a slot accepted in any epoch. From the first seal on: the roster.
+    host_indexes: set[ParticipantIndex] = field(default_factory=set)
+    has_roster: bool = False
+    # Those that left the roster for good: convicted, or with a varying slot.
+    removed_hosts: set[ParticipantIndex] = field(default_factory=set)
+    # Unconvicted substitutes with a header accepted in any epoch.
+    substitute_indexes: set[ParticipantIndex] = field(default_factory=set)
+    # By host index, then by substitute index: the time of the appointment.
+    substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
+    # By host index, in order of acceptance. Other modules use only the methods below.
+    contributions: dict[ParticipantIndex, Contribution] = field(default_factory=dict)
+    # By contribution id: those that left the lineage after a selection or a won challenge, and
+    # under revision 1 every substitute's.
+    abandoned: dict[ContributionId, Contribution] = field(default_factory=dict)
+    # By contribution id. The referee re-executes each before the round is final.
+    struck: dict[ContributionId, Contribution] = field(default_factory=dict)
+
+    seal_index: LogIndex | None = None
+    commit: CommittedRound | None = None
+    window_start_ms: int | None = None
+    loss_micronats: int | None = None
+
+    @property
+    def base_digest(self) -> Digest:
+        return self.base.digest
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.seal_index is not None
+
+    @property
+    def contribution_count(self) -> int:
+        return len(self.contributions)
+
+    def has_contribution(self, host_index: ParticipantIndex) -> bool:
+        return host_index in self.contributions
+
+    def find_contribution(self, host_index: ParticipantIndex) -> Contribution | None:
+        return self.contributions.get(host_index)
+
+    def get_contribution(self, host_index: ParticipantIndex) -> Contribution:
+        return self.contributions[host_index]
+
+    def get_filled_hosts(self) -> KeysView[ParticipantIndex]:
+        return self.contributions.keys()
+
+    def iterate_contributions(self) -> Collection[Contribution]:
+        """Prefer a query of one field, which needs no object per contribution."""
+        return self.contributions.values()
+
+    def list_signed_headers(self) -> list[SignedHeader]:
+        return [item.signed_header for item in self.contributions.values()]
+
+    def list_update_digests(self) -> list[Digest]:
+        return [item.signed_header.body.update_digest for item in self.contributions.values()]
+
+    def list_ordered_contributions(self) -> list[Contribution]:
+        """In order of host index, like the round's contribution tree."""
+        return [self.contributions[index] for index in sorted(self.contributions)]
+
+    def add_contribution(self, contribution: Contribution) -> None:
+        self.contributions[contribution.signed_header.body.slot.host_index] = contribution
+
+    def remove_contribution(self, host_index: ParticipantIndex) -> Contribution:
+        return self.contributions.pop(host_index)
+
+    def predict_acceptance(self, signed_headers: Iterable[SignedHeader]) -> "Round":
+        """Return a copy in which these admissible headers fill their slots, without audits."""
+        filled = {
+            item.body.slot.host_index: Contribution(ContributionId(0), item, LogIndex(0))
+            for item in signed_headers
+            if item.body.slot.round_number == self.round_number
+        }
+        if not filled:
+            return self
+        return msgspec.structs.replace(
+            self,
+            contributions=self.contributions | filled,
+            host_indexes=self.host_indexes.union(filled),
+        )
+
+    def list_unfilled_hosts(self) -> list[ParticipantIndex]:
+        return sorted(self.host_indexes - self.contributions.keys())
+
+    def list_substituted_contributions(self) -> list[Contribution]:
+        filled = filter(None, map(self.contributions.get, self.substitutions))
+        return [contribution for contribution in filled if contribution.is_substituted]
+
+    def list_records(self, host_index: ParticipantIndex) -> list[Contribution]:
+        """Return the host's contributions that the state holds: current, abandoned or struck."""
+        records = (self.contributions.get(host_index), *(self.abandoned | self.struck).values())
+        return [item for item in records if item and item.header.slot.host_index == host_index]
+
+    def select_influential(self, records: Iterable[Contribution]) -> list[Contribution]:
+        """Return those of `records` on which a later base can rest: not the abandoned ones."""
+        return [
+            item
+            for item in records
+            if item.strike_index or item is self.contributions.get(item.header.slot.host_index)
+        ]
+
+    def list_struck_contributions(self) -> tuple[StruckContribution, ...]:
+        return tuple(
+            StruckContribution(
+                item.signed_header, item.accept_index, item.strike_index, item.finding
+            )
+            for item in self.struck.values()
+            if item.strike_index
+        )
+
+    def iterate_all_contributions(self) -> Iterator[Contribution]:
+        yield from self.contributions.values()
+        yield from self.abandoned.values()
+
+
+class LedgerState(Struct):
+    run_id: Digest
+    manifest: AnyManifest
+    audits: AuditState
+    related: RelatedRuns
+    replica_keys: list[PublicKey]
+    last_round: int | None
+    chain_digest: Digest
+    # The latest entry that changed what certificates say about rounds that were already final.
+    certificate_link: ChainLink
+
+    log_index: LogIndex = LogIndex(0)
+    time_ms: int = 0
+    epoch: int = 0
+    # Read it through `rules`.
+    revision: int = 0
+    is_paused: bool = False
+    is_ending: bool = False
+    # The entry after which the run was complete, or 0.
+    completion_index: int = 0
+    # See `retirement`.
+    is_retired: bool = False
+    amended_policy: PolicyV2 | None = None
+    losses: LossHistory = field(default_factory=LossHistory)
+    orders: list[Signed[Order]] = field(default_factory=list)
+    # The log index of each of `orders` that replaces a replica's key.
+    key_replacement_indexes: list[LogIndex] = field(default_factory=list)
+    # Read them with `list_schedules`. The second list has the first round of each.
+    amended_schedules: list[Schedule] = field(default_factory=list)
+    schedule_first_rounds: list[int] = field(default_factory=list)
+    exclusions: tuple[Exclusion, ...] = ()
+    removal: RemoveData | None = None
+    # By round number: the losses that were measured after their round became final.
+    late_losses: dict[int, int] = field(default_factory=dict)
+
+    participants: dict[ParticipantIndex, Participant] = field(default_factory=dict)
+    # A set in insertion order, so that a snapshot does not depend on the process's hash seed.
+    enrolled_keys: dict[bytes, None] = field(default_factory=dict)
+    # See `invites`. The first has the redeemed ones, and the second only unredeemed ones.
+    invite_indexes: dict[bytes, ParticipantIndex] = field(default_factory=dict)
+    revoked_invites: dict[bytes, None] = field(default_factory=dict)
+    next_participant_index: int = 0
+    # Enrolled with that role, and neither revoked nor convicted.
+    active_hosts: set[ParticipantIndex] = field(default_factory=set)
+    active_auditors: set[ParticipantIndex] = field(default_factory=set)
+    # By participant index: the last round in which a revoked participant may take part.
+    revocations: dict[ParticipantIndex, int] = field(default_factory=dict)
+    # By participant index.
+    convictions: dict[ParticipantIndex, Conviction] = field(default_factory=dict)
+    rollbacks: list[Rollback] = field(default_factory=list)
+    taints: list[Taint] = field(default_factory=list)
+    variations: list[Variation] = field(default_factory=list)
+    advisories: list[Advisory] = field(default_factory=list)
+
+    final_commit: CommittedRound | None = None
+    lineage_contribution_count: int = 0
+    lineage_reexecuted_count: int = 0
+    # The latest committed round of the current lineage.
+    head_round: RoundNumber = RoundNumber(0)
+    # By round number, in ascending order.
+    rounds: dict[RoundNumber, Round] = field(default_factory=dict)
+    last_deadline_ms: int = 0
+
+    next_contribution_id: ContributionId = ContributionId(0)
+    disputes: list[Dispute] = field(default_factory=list)
+    # See `suspicions`.
+    suspicions: list[EquivocationProof] = field(default_factory=list)
+
+    @property
+    def rules(self) -> Rules:
+        return self.manifest.RULES_BY_REVISION[self.revision]
+
+    @property
+    def policy(self) -> Policy:
+        return self.amended_policy or self.manifest.policy
+
+    @property
+    def removed_chunks(self) -> RemovedChunks:
+        return self.removal.chunks if self.removal else NO_REMOVED_CHUNKS
+
+    @property
+    def position(self) -> Position:
+        return Position(self.epoch, self.log_index)
+
+    @property
+    def link(self) -> ChainLink:
+        return ChainLink(self.log_index, self.chain_digest)
+
+    @property
+    def final_round(self) -> RoundNumber:
+        return self.final_commit.round_number if self.final_commit else RoundNumber(0)
+
+    @property
+    def last_opened_round(self) -> RoundNumber:
+        return RoundNumber(self.final_round + len(self.rounds))
+
+    @property
+    def oldest_round(self) -> Round | None:
+        """The next round to become final."""
+        return self.rounds.get(RoundNumber(self.final_round + 1))
+
+    @property
+    def head_commit(self) -> CommittedRound | None:
+        head = self.rounds.get(self.head_round)
+        return head.commit if head else self.final_commit
+
+    @property
+    def current_round(self) -> Round | None:
+        """The round after the head, if it is open or sealed."""
+        round_ = self.rounds.get(RoundNumber(self.head_round + 1))
+        return round_ if round_ and round_.phase is not Phase.ABANDONED else None
+
+    @property
+    def open_rounds(self) -> list[Round]:
+        return [round_ for round_ in self.rounds.values() if round_.phase is Phase.OPEN]
+
+    @property
+    def open_round(self) -> Round | None:
+        """The newest open round. Others are open only while they are derived again."""
+        for number in range(self.last_opened_round, self.head_round, -1):
+            if (round_ := self.rounds[RoundNumber(number)]).phase is Phase.OPEN:
+                return round_
+        return None
+
+    @property
+    def sealed_rounds(self) -> list[Round]:
+        """The consecutive sealed rounds after the head, which can commit in this order."""
+        later = (item for item in self.rounds.values() if item.round_number > self.head_round)
+        return list(takewhile(lambda round_: round_.phase is Phase.SEALED, later))
+
+    @property
+    def is_run_complete(self) -> bool:
+        return self.final_round == self.last_round
+
+    def add_final_loss(self, loss: RoundLoss) -> None:
+        self.losses.add_loss(loss)
+        if 0 < self.policy.divergence_loss_count <= self.losses.excess_count:
+            self.is_paused = self.losses.is_diverged = True
+
+    def list_schedules(self, round_number: int) -> list[Schedule]:
+        """Return the amended schedules under which every commit of `round_number` is derived."""
+        return self.amended_schedules[: bisect_right(self.schedule_first_rounds, round_number)]
+
+    def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
+        return build_commit_checkpoint(self.manifest, commit)
+
+    def get_open_round(self, open_index: LogIndex) -> Round:
+        for round_ in self.open_rounds:
+            if round_.open_index == open_index:
+                return round_
+        raise RejectedCommandError(f"open_index={open_index} is not the open round")
+
+    def get_sealed_round(self, seal_index: LogIndex) -> Round:
+        for round_ in self.rounds.values():
+            if round_.seal_index == seal_index:
+                return round_
+        raise RejectedCommandError(f"seal_index={seal_index} is not a current seal")
+
+    def find_contribution(self, header: Header) -> Contribution | None:
+        """Return the contribution that fills a slot of a non-final round with `header`."""
+        round_ = self.rounds.get(header.slot.round_number)
+        contribution = round_.find_contribution(header.slot.host_index) if round_ else None
+        return contribution if contribution and contribution.header == header else None
+
+    def get_audited_contribution(self, audit: Audit) -> Contribution:
+        round_ = self.rounds[audit.round_number]
+        abandoned = round_.abandoned.get(audit.contribution_id)
+        return abandoned or round_.get_contribution(audit.signed_header.body.slot.host_index)
+
+    def get_stripe_weights(self, header: Header) -> tuple[Digest, ...]:
+        """Return the per-stripe digests of the base of a header accepted in a non-final round."""
+        return self.rounds[header.slot.round_number].stripe_weights[header.slot.base_digest]
+
+    def list_disputes(self, header: Header) -> list[Dispute]:
+        return [dispute for dispute in self.disputes if dispute.header == header]
+
+
+def build_commit_checkpoint(manifest: Manifest, commit: CommittedRound | None) -> Checkpoint:
+    """Return the checkpoint that `commit` produced, or the initial one for None."""
+    return build_checkpoint(commit.results) if commit else manifest.initial_checkpoint
+
+
+def create_state(run: Run) -> LedgerState:
+    manifest = run.manifest
+    return LedgerState(
+        run_id=run.run_id,
+        manifest=manifest,
+        audits=create_audit_state(manifest),
+        related=create_related_runs(manifest),
+        replica_keys=list(manifest.replica_keys),
+        last_round=manifest.policy.last_round,
+        chain_digest=run.run_id,
+        certificate_link=ChainLink(0, run.run_id),
+    )
+
+
+def encode_state(state: LedgerState) -> bytes:
+    # The canonical encoder sorts keys, but the insertion order of dictionaries is state.
+    return msgspec.msgpack.encode(state)
+
+
+def decode_state(data: Buffer) -> LedgerState:
+    return decode(data, LedgerState)
