@@ -49,7 +49,9 @@ def test_a_small_machine_is_told_the_need(monkeypatch):
 
 def test_a_dispute_that_does_not_fit_is_left_to_the_referee():
     with pytest.raises(WithdrawalError, match="memory"):
-        ProgramRunner(None, None, MemoryBudget(allows_disputes=False)).get_dispute_program(None)
+        ProgramRunner(None, None).limit_memory(
+            MemoryBudget(allows_disputes=False)
+        ).get_dispute_program(None)
 
 
 @pytest.mark.parametrize(("suspended_count", "expected_start_count"), [(0, 3), (1, 1)])
@@ -71,7 +73,9 @@ def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
 
     async def run_scenario():
         engine = ComputeEngine(thread_count=0, duty_cycle=0.99)
-        executor = ProgramRunner(None, engine, MemoryBudget(suspended_count=suspended_count))
+        executor = ProgramRunner(None, engine).limit_memory(
+            MemoryBudget(suspended_count=suspended_count)
+        )
         audit = asyncio.create_task(executor.reexecute_header(Mock(slot="audit"), None, None))
         for slot in ("first", "second"):
             for _ in range(6):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 from threading import Semaphore
-from typing import Protocol
+from typing import Protocol, Self
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.memory_budget import MemoryBudget
@@ -69,13 +69,16 @@ class _RestartableExecution:
 
 
 class ProgramRunner:
-    def __init__(
-        self, program: Program, engine: ComputeEngine, budget: MemoryBudget | None = None
-    ) -> None:
+    def __init__(self, program: Program, engine: ComputeEngine) -> None:
         self.program = program
         self.engine = engine
-        self._budget = budget or MemoryBudget()
-        self._suspension_permits = Semaphore(self._budget.suspended_count)
+        self.limit_memory(MemoryBudget())
+
+    def limit_memory(self, budget: MemoryBudget) -> Self:
+        """Call it before the first execution."""
+        self._budget = budget
+        self._suspension_permits = Semaphore(budget.suspended_count)
+        return self
 
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
         return await self._execute_job(ComputeJob(Purpose.SLOT, slot), weights, dataset)

@@ -230,7 +230,7 @@ async def join_run(
                 settings or ParticipantSettings(),
                 transport=transport,
                 engine=engine,
-                runner=ProgramRunner(resources.program, engine, budget),
+                runner=ProgramRunner(resources.program, engine).limit_memory(budget),
                 random=Random(),
                 on_event=handle_event,
                 signing_history=signing_history,
