@@ -214,8 +214,11 @@ async def test_a_round_that_cannot_be_written_blocks_no_other():
     assert cluster.count_local_rounds(0) == 1
 
 
+@pytest.mark.parametrize("seed", [0, 2, 6])
 @run_simulated
-async def test_a_round_with_more_objects_than_the_burst_of_a_rate_limit_is_archived(monkeypatch):
+async def test_a_round_with_more_objects_than_the_burst_of_a_rate_limit_is_archived(
+    monkeypatch, seed
+):
     reduce_block_size(monkeypatch, 8)
     archive, loop = create_archive(), asyncio.get_running_loop()
     wait_for_reply, request_times = archive._wait_for_reply, []

@@ -1,13 +1,18 @@
 """Whatever a store or its proxy answers, the archive returns bounded data or is unavailable."""
 
 import asyncio
+import json
+import socket
+from contextlib import asynccontextmanager
 from unittest.mock import patch
 
 import pytest
 from urllib3.exceptions import SSLError
 
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.store import s3_credentials
 from roundledger.server.aggregator.store.archive import (
     BrokenObjectError,
     ColdObjectError,
@@ -71,3 +76,69 @@ def test_tls_error_within_the_body_is_unavailable(tmp_path):
 def test_read_ends_one_byte_after_a_block(tmp_path, object_bytes):
     data = asyncio.run(read_from_fixed_server(tmp_path, 200, bytes(object_bytes)))
     assert len(data) == min(object_bytes, ARCHIVE_BLOCK_BYTES + 1)
+
+
+@asynccontextmanager
+async def record_requests():
+    """Yield the port of a server that lacks every object, and the heads of its requests."""
+    heads = []
+
+    async def send_response(reader, writer):
+        heads.append((await reader.readuntil(b"\r\n\r\n")).decode().lower())
+        body = format_error("NoSuchKey")
+        head = f"HTTP/1.1 404 X\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n"
+        writer.write(head.encode() + body)
+        writer.close()
+
+    async with await asyncio.start_server(send_response, "127.0.0.1", 0) as server:
+        yield server.sockets[0].getsockname()[1], heads
+
+
+def test_temporary_credentials_follow_their_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(s3_credentials, "RELOAD_INTERVAL_SECONDS", 0)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "from-the-environment")
+
+    def write_credentials(name):
+        fields = {"Version": 1, "AccessKeyId": name, "SecretAccessKey": "s", "SessionToken": name}
+        write_file(tmp_path / "secret", json.dumps(fields).encode("utf-8-sig"), is_secret=True)
+
+    async def send_requests():
+        async with record_requests() as (port, heads):
+            write_credentials("first")
+            settings = ArchiveSettings(f"http://127.0.0.1:{port}", "bucket", None, "secret")
+            archive = S3Archive(settings, tmp_path)
+            await archive.read_object("key", 1)
+            write_file(tmp_path / "secret", b'{"Version": 1, "Acc', is_secret=True)
+            with pytest.raises(ConfigurationError, match="SessionToken"):
+                S3Archive(settings, tmp_path)
+            await archive.read_object("key", 1)
+            write_credentials("second")
+            await archive.read_object("key", 1)
+            return heads
+
+    for head, name in zip(asyncio.run(send_requests()), ["first", "first", "second"], strict=True):
+        assert f"credential={name}/" in head and f"x-amz-security-token: {name}\r" in head
+
+
+@pytest.mark.parametrize(
+    ("style", "path", "host"),
+    [("path", "/bucket/key", "localhost"), ("virtual", "/key", "bucket.localhost")],
+)
+def test_both_addressing_styles(tmp_path, monkeypatch, style, path, host):
+    getaddrinfo = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket,
+        "getaddrinfo",
+        lambda _, *rest, **options: getaddrinfo("127.0.0.1", *rest, **options),
+    )
+    write_file(tmp_path / "secret", b"secret", is_secret=True)
+
+    async def send_request():
+        async with record_requests() as (port, heads):
+            url = f"http://localhost:{port}"
+            settings = ArchiveSettings(url, "bucket", "id", "secret", addressing_style=style)
+            assert await S3Archive(settings, tmp_path).read_object("key", 1) is None
+            return heads
+
+    [head] = asyncio.run(send_request())
+    assert head.startswith(f"get {path} ") and f"host: {host}:" in head

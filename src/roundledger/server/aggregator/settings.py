@@ -1,6 +1,6 @@
 """The `[aggregator]` table of node.toml."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -12,13 +12,17 @@ class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     endpoint_url: Annotated[str, Meta(pattern=r"^https?://\S+$")]
     bucket: Annotated[str, Meta(min_length=1)]
-    access_key_id: Annotated[str, Meta(min_length=1)]
+    # Omit it for temporary credentials. `secret_key_file` then holds JSON with AccessKeyId,
+    # SecretAccessKey and SessionToken, and is read again while the node runs.
+    access_key_id: Annotated[str, Meta(min_length=1)] | None = None
     # A file that holds the secret access key, relative to the directory of node.toml.
-    secret_key_file: str
+    secret_key_file: str = "keys/archive.secret"
     region: Annotated[str, Meta(pattern=r"^[a-zA-Z0-9-]+$")] = "us-east-1"
     timeout_ms: Positive = 30_000
     # Accepts an http:// endpoint on another machine, whose replies anyone on the path can forge.
     allow_plain_http: bool = False
+    # "virtual" puts the bucket's name before the host name of `endpoint_url`.
+    addressing_style: Literal["path", "virtual"] = "path"
 
 
 class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):

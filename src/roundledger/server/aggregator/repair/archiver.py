@@ -7,6 +7,7 @@ it has acknowledged and served. See journal/archive-durability.md.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
@@ -23,7 +24,12 @@ from roundledger.server.aggregator.repair.content_checks import (
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
-from roundledger.server.aggregator.store.archive import ObjectInfo, summarize_object
+from roundledger.server.aggregator.store.archive import (
+    MAX_CONCURRENT_OBJECTS,
+    ObjectInfo,
+    map_objects,
+    summarize_object,
+)
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
     INDEX_OBJECT_NAME,
@@ -59,6 +65,11 @@ TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
+# A small round is a chain of requests, which these rounds overlap.
+MAX_CONCURRENT_ROUNDS = 4
+# The node reports `archive_behind` once a round has awaited its upload for both of these.
+MIN_REPORTED_LAG_MS = 120_000
+REPORTED_LAG_ROUNDS = 4
 
 
 @dataclass
@@ -72,12 +83,18 @@ class _RoundCopy:
     is_verified: bool = False
     # By key: the objects that matched this disk's bytes, until they have proved durable.
     objects: dict[str, ObjectInfo] = field(default_factory=dict)
-    block_digests: list[Digest] = field(default_factory=list)
+    # By block index.
+    block_digests: dict[int, Digest] = field(default_factory=dict)
+    # Held while an upload is being justified, which can take a sum of the round.
+    check_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_uploaded: bool = False
     # None until the copy is complete.
     archived_index: FinalIndex | None = None
     # For how long this process has run since then.
     age_ms: int = 0
+
+    def list_block_digests(self) -> tuple[Digest, ...]:
+        return tuple(digest for _, digest in sorted(self.block_digests.items()))
 
 
 class Archiver:
@@ -100,6 +117,8 @@ class Archiver:
         self._problems = problems
         # By round number.
         self._copies: dict[int, _RoundCopy] = {}
+        # The same for the rounds that are not copied yet: since when they are due.
+        self._due_times: dict[int, int] = {}
         self._has_complete_copy = asyncio.Event()
         # Separate repairs keep an upload to a slow store from delaying comparisons or deletions.
         settings = store.stripe.settings
@@ -109,12 +128,14 @@ class Archiver:
                 partial(self._list_uncopied_rounds, is_uploader=True),
                 self._extend_copy,
                 RetrySchedule(settings),
+                max_worker_count=MAX_CONCURRENT_ROUNDS,
             ),
             Repair(
                 RepairPriority.NORMAL,
                 partial(self._list_uncopied_rounds, is_uploader=False),
                 self._extend_copy,
                 RetrySchedule(settings),
+                max_worker_count=MAX_CONCURRENT_ROUNDS,
                 max_batch_count=MAX_AWAITED_ROUNDS,
                 poll_interval_ms=POLL_INTERVAL_MS,
             ),
@@ -160,9 +181,30 @@ class Archiver:
                     copy = self._copies[number] = _RoundCopy(index, get_monotonic_ms())
                 await self._copy_round(copy)
 
+    def _report_backlog(self) -> None:
+        store, now_ms = self._store, get_monotonic_ms()
+        self._due_times = {
+            number: self._due_times.get(number, now_ms)
+            for number in store.catalog.list_rounds(RoundState.UNARCHIVED)
+            if not self._is_copied(number)
+        }
+        lag_ms = now_ms - min(self._due_times.values(), default=now_ms)
+        subject = store.stripe.directory
+        if lag_ms > max(
+            MIN_REPORTED_LAG_MS, REPORTED_LAG_ROUNDS * store.ledger.state.policy.round_ms
+        ):
+            message = (
+                f"{len(self._due_times)} final rounds of {subject} await their upload, the "
+                f"oldest for {lag_ms // 1000} s; the disk fills until the archive catches up"
+            )
+            self._problems.report_problem("archive_behind", message, subject=subject)
+        else:
+            self._problems.clear_problem("archive_behind", subject=subject)
+
     def _list_aged_rounds(self) -> list[int]:
         for number in [number for number in self._copies if not self._is_due(number)]:
             del self._copies[number]
+        self._report_backlog()
         min_age_ms = compute_min_age_ms(self._store.stripe.settings.archive_durability_ms)
         return [
             number
@@ -175,15 +217,23 @@ class Archiver:
         """Delete the local copy if the archive has kept every object, or else compare it again."""
         copy = self._copies[number]
         durability_ms = self._store.stripe.settings.archive_durability_ms
-        for key, info in list(copy.objects.items()):
-            current = await self._archive.client.inspect_object(key)
+        client, keys = self._archive.client, list(copy.objects)
+
+        async def judge_object(key: str) -> Durability:
+            current = await client.inspect_object(key)
             if current is None and not await self._archive.find_pruned_index(copy.index):
-                self._archive.client.record_loss(key, is_damaged=False)
-            if (durability := judge_durability(info, current, durability_ms)) is Durability.CHANGED:
+                client.record_loss(key, is_damaged=False)
+            durability = judge_durability(copy.objects[key], current, durability_ms)
+            if durability is Durability.DURABLE:
+                del copy.objects[key]
+            return durability
+
+        for start in range(0, len(keys), MAX_CONCURRENT_OBJECTS):
+            results = await map_objects(judge_object, keys[start : start + MAX_CONCURRENT_OBJECTS])
+            if Durability.CHANGED in results:
                 break
-            if durability is Durability.PENDING:
+            if Durability.PENDING in results:
                 return
-            del copy.objects[key]
         else:
             async with self._store.history.lock_round(number):
                 await self._delete_local_copy(copy)
@@ -202,21 +252,43 @@ class Archiver:
             copy.is_owner_checked = True
         archived_index = index
         if index.location in LOCAL_LOCATIONS:
-            for block_index in range(len(copy.block_digests), archive.count_blocks(index)):
-                await self._pacer.wait_for_distribution()
-                start = block_index * ARCHIVE_BLOCK_BYTES
-                block = await store.history.read_content(index, start, start + ARCHIVE_BLOCK_BYTES)
-                name = format_block_name(index.location, block_index)
-                if not (info := await self._copy_object(copy, name, block)):
-                    return
-                copy.block_digests.append(info.summary.digest)
-            archived_index = self._build_archived_index(index, tuple(copy.block_digests))
-        result = await store.history.read_result(number)
-        for name, data in build_result_objects(archived_index, result).items():
+            if not await self._copy_blocks(copy):
+                return
+            archived_index = self._build_archived_index(index, copy.list_block_digests())
+        objects = build_result_objects(archived_index, await store.history.read_result(number))
+        for name, data in objects.items():
             if not await self._copy_object(copy, name, data):
                 return
         copy.archived_index = archived_index
         self._has_complete_copy.set()
+
+    async def _copy_blocks(self, copy: _RoundCopy) -> bool:
+        """Return whether the archive has them all."""
+        index, is_blocked = copy.index, False
+
+        async def copy_block(block_index: int) -> None:
+            nonlocal is_blocked
+            if is_blocked:
+                return
+            await self._pacer.wait_for_distribution()
+            start, name = (
+                block_index * ARCHIVE_BLOCK_BYTES,
+                format_block_name(index.location, block_index),
+            )
+            read = partial(
+                self._store.history.read_content, index, start, start + ARCHIVE_BLOCK_BYTES
+            )
+            if info := await self._copy_object(copy, name, read):
+                copy.block_digests[block_index] = info.summary.digest
+            else:
+                is_blocked = True
+
+        block_indexes = range(self._archive.count_blocks(index))
+        missing_indexes = [item for item in block_indexes if item not in copy.block_digests]
+        # A member that awaits another's upload thus sends one request per poll.
+        for part in missing_indexes[:1], missing_indexes[1:]:
+            await map_objects(copy_block, part)
+        return not is_blocked
 
     def _build_archived_index(self, index: FinalIndex, digests: tuple[Digest, ...]) -> FinalIndex:
         if index.location is not Location.SUM:
@@ -224,30 +296,34 @@ class Archiver:
         extent = Extent(0, index.count_content_bytes(self._store.stripe.payload_bytes))
         return FinalIndex(index.commit, Location.ARCHIVED_SUM, (extent,), digests)
 
-    async def _copy_object(self, copy: _RoundCopy, name: str, data: bytes) -> ObjectInfo | None:
+    async def _copy_object(
+        self, copy: _RoundCopy, name: str, content: bytes | Callable[[], Awaitable[bytes]]
+    ) -> ObjectInfo | None:
         """Return None if the object is not, or not yet, this member's to upload."""
-        archive, number = self._archive, copy.index.commit.round_number
-        key, summary = archive.format_key(number, name), await summarize_object(data)
-        if (info := copy.objects.get(key)) and info.summary == summary:
-            return info
-        async with archive.client.lock_key(key):
-            stalled_ms = get_monotonic_ms() - copy.progress_ms
-            info = await archive.client.inspect_object(key)
-            if info is None or info.summary != summary:
-                if (
-                    not copy.has_uploaded
-                    and stalled_ms < self._peers.get_rank(number) * TAKEOVER_DELAY_MS
-                ):
-                    return None
-                if not await self._may_upload(copy, name, info):
-                    # The local copy stays until repair, the pruner or a restart makes it due.
-                    self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
-                    return None
-                info, copy.has_uploaded = (
-                    await archive.client.upload_object(key, data, summary),
-                    True,
-                )
-        copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
+        client, number = self._archive.client, copy.index.commit.round_number
+        key = self._archive.format_key(number, name)
+        async with client.lock_key(key):
+            takeover_ms = copy.progress_ms + self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+            is_uploader = copy.has_uploaded or get_monotonic_ms() >= takeover_ms
+            known = copy.objects.get(key)
+            if not ((info := known or await client.inspect_object(key)) or is_uploader):
+                return None
+            async with client.block_permits:
+                data = content if isinstance(content, bytes) else await content()
+                summary = await summarize_object(data)
+                if info is None or info.summary != summary:
+                    if not is_uploader:
+                        return None
+                    async with copy.check_lock:
+                        may_upload = await self._may_upload(copy, name, info)
+                    if not may_upload:
+                        # The local copy stays until repair, the pruner or a restart makes it due.
+                        self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
+                        return None
+                    info = await client.upload_object(key, data, summary)
+                    copy.has_uploaded = True
+        if info is not known:
+            copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
         return info
 
     async def _may_upload(self, copy: _RoundCopy, name: str, replaced: ObjectInfo | None) -> bool:

@@ -17,10 +17,6 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.scrubber import (
     wait_for_rate_limit,
 )
-from roundledger.server.aggregator.store.archived_rounds import (
-    ARCHIVE_BLOCK_BYTES,
-    format_block_name,
-)
 from roundledger.server.aggregator.store.backups import RangeReader
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
@@ -142,9 +138,7 @@ async def has_intact_blocks(store: StripeStore, index: FinalIndex) -> bool:
     """Download the round's archived blocks. An outage raises `UnavailableError`."""
     if store.archive:
         with suppress(DamagedRecordError, NotFoundError):
-            for block_index, digest in enumerate(index.block_digests):
-                name = format_block_name(index.location, block_index)
-                await store.archive.read_verified(index, name, digest, ARCHIVE_BLOCK_BYTES)
+            await store.archive.verify_blocks(index)
             return True
     return False
 

@@ -2,21 +2,22 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack, suppress
 from random import Random
 from typing import NamedTuple, Protocol, TypeVar
 from weakref import WeakValueDictionary
 
-from roundledger.concurrency import compute_by_size, get_monotonic_ms
+from roundledger.concurrency import compute_by_size, get_monotonic_ms, run_concurrently
 from roundledger.protocol.digests import DIGEST_BYTES, hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.tasks import BackoffError
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError
 from roundledger.server.node import NodeContext
 from roundledger.server.problems import ProblemRegistry
 
+ItemT = TypeVar("ItemT")
 ValueT = TypeVar("ValueT")
 
 TAIL_BYTES = 64
@@ -32,6 +33,10 @@ OUTAGE_FAILURE_COUNT = 5
 LOSS_TIMEOUT_MS = 20_000
 # The longest time for which a probe repeats its write, and the delay after one that failed.
 PROBE_DELAY_MS = 2_000
+# A cloud bucket takes 100 to 200 ms per request, so one caller handles this many objects at a time.
+MAX_CONCURRENT_OBJECTS = 16
+# Of all callers in one process that read blocks to upload or to compare them.
+MAX_BUFFERED_BLOCKS = 32
 COUNTER_NAMES = ("requests", "failures", "read_bytes", "written_bytes", "lost_objects")
 _READ, _WRITE, _DELETE = "read", "write", "deletion"
 
@@ -74,6 +79,33 @@ class VersionsKeptError(UnavailableError):
 async def summarize_object(data: bytes) -> ObjectSummary:
     digest = await compute_by_size(len(data), lambda: hash_object(data))
     return ObjectSummary(digest, len(data), data[-TAIL_BYTES:])
+
+
+async def map_objects(
+    handle_object: Callable[[ItemT], Awaitable[ValueT]], items: Sequence[ItemT]
+) -> list[ValueT]:
+    """Return the results in order. After an error, no further item starts.
+
+    The running ones finish, because one of them may be the probe that explains the error.
+    """
+    results: dict[int, ValueT] = {}
+    errors: list[Exception] = []
+    pending = enumerate(items)
+
+    async def handle_pending() -> None:
+        for index, item in pending:
+            if errors:
+                return
+            try:
+                results[index] = await handle_object(item)
+            except RECOVERABLE_ERRORS as error:
+                errors.append(error)
+
+    await run_concurrently(handle_pending() for _ in items[:MAX_CONCURRENT_OBJECTS])
+    if errors:
+        # A backoff says nothing about the objects.
+        raise min(errors, key=lambda error: isinstance(error, BackoffError))
+    return [results[index] for index in range(len(items))]
 
 
 def encode_checked(record: object) -> bytes:
@@ -128,9 +160,10 @@ class ArchiveClient:
         self._random = context.random
         self._problems = context.problems
         self._archive = archive
-        # Both by kind of request, because a full or read-only store still answers reads.
+        # All by kind of request, because a full or read-only store still answers reads.
         self._failure_counts: Counter[str] = Counter()
         self._retry_ms: Counter[str] = Counter()
+        self._retry_locks = {kind: asyncio.Lock() for kind in (_READ, _WRITE, _DELETE)}
         # Objects whose content was wrong or unreadable, which their metadata does not show, with
         # the latest version that was checked.
         self._damaged_versions: dict[str, str | None] = {}
@@ -142,6 +175,7 @@ class ArchiveClient:
         self._refused_keys: dict[str, str] = {}
         self._probe_key = f"{context.run.run_id.hex()}/probe-{context.node_index}"
         self._key_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self.block_permits = asyncio.Semaphore(MAX_BUFFERED_BLOCKS)
         self._probe_lock = asyncio.Lock()
         self.counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
 
@@ -323,29 +357,41 @@ class ArchiveClient:
     async def _send_request(
         self, kind: str, send: Callable[[], Awaitable[ValueT]], expects_failure: bool = False
     ) -> ValueT:
-        """Retry here, so that a sequence of requests outlasts throttling and single errors."""
-        attempt_count = 0
-        while True:
-            await self._wait_for_backoff(kind)
-            attempt_count += 1
-            self.counters["requests"] += 1
-            failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
-            try:
-                value = await send()
-            except (ColdObjectError, VersionsKeptError):
-                self._record_success(kind)
-                raise
-            except UnavailableError as error:
-                self.counters["failures"] += 1
-                if expects_failure and not isinstance(error, ThrottledError):
+        """Retry here, so that a sequence of requests outlasts throttling and single errors.
+
+        One request is retried at a time, before any new one. Concurrent requests would otherwise
+        take what a rate limit allows, until one of them had used up its attempts.
+        """
+        retry_lock, attempt_count, is_retrying = self._retry_locks[kind], 0, False
+        async with retry_lock:
+            pass
+        async with AsyncExitStack() as stack:
+            while True:
+                await self._wait_for_backoff(kind)
+                attempt_count += 1
+                self.counters["requests"] += 1
+                failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
+                try:
+                    value = await send()
+                except (ColdObjectError, VersionsKeptError):
+                    self._record_success(kind)
                     raise
-                if failure_count == self._failure_counts[kind]:  # Concurrent failures count once.
-                    self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
-                if max(attempt_count, self._failure_counts[kind]) >= OUTAGE_FAILURE_COUNT:
-                    raise
-            else:
-                self._record_success(kind)
-                return value
+                except UnavailableError as error:
+                    self.counters["failures"] += 1
+                    if expects_failure and not isinstance(error, ThrottledError):
+                        raise
+                    # Concurrent failures count once.
+                    if failure_count == self._failure_counts[kind]:
+                        self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
+                    if max(attempt_count, self._failure_counts[kind]) >= OUTAGE_FAILURE_COUNT:
+                        raise
+                    if not is_retrying:
+                        # Another request may end the backoff that this attempt has earned.
+                        is_retrying, attempt_count = True, int(not retry_lock.locked())
+                        await stack.enter_async_context(retry_lock)
+                else:
+                    self._record_success(kind)
+                    return value
 
     async def _wait_for_backoff(self, kind: str) -> None:
         while (delay_ms := self._retry_ms[kind] - get_monotonic_ms()) > 0:

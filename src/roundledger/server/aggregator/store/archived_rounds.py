@@ -13,6 +13,7 @@ from roundledger.server.aggregator.store.archive import (
     ArchiveClient,
     decode_checked,
     encode_checked,
+    map_objects,
 )
 from roundledger.server.aggregator.store.final_index import (
     PRUNED_LOCATIONS,
@@ -127,9 +128,10 @@ class ArchivedRounds:
         return archived if archived and is_pruned and archived.commit == index.commit else None
 
     async def delete_updates(self, commit: StripeCommit) -> None:
-        for block_index in range(self.count_blocks(FinalIndex(commit, Location.ARCHIVED))):
-            name = format_block_name(Location.ARCHIVED, block_index)
-            await self.client.delete_object(self.format_key(commit.round_number, name))
+        block_indexes = range(self.count_blocks(FinalIndex(commit, Location.ARCHIVED)))
+        names = (format_block_name(Location.ARCHIVED, item) for item in block_indexes)
+        keys = [self.format_key(commit.round_number, name) for name in names]
+        await map_objects(self.client.delete_object, keys)
 
     async def find_delta(self, round_number: int, digest: Digest) -> bytes | None:
         key = self.format_key(round_number, format_delta_name(digest))
@@ -145,17 +147,36 @@ class ArchivedRounds:
         return None
 
     async def read_content(self, index: FinalIndex, start: int, stop: int) -> bytes:
-        parts = []
-        for block_index in range(start // ARCHIVE_BLOCK_BYTES, -(-stop // ARCHIVE_BLOCK_BYTES)):
-            name = format_block_name(index.location, block_index)
+        block_indexes = range(start // ARCHIVE_BLOCK_BYTES, -(-stop // ARCHIVE_BLOCK_BYTES))
+
+        async def load_block(block_index: int) -> bytes:
             digest = index.block_digests[block_index]
-            block = self._blocks.get(digest) or await self._block_reads.compute(
-                digest, partial(self.read_verified, index, name, digest, ARCHIVE_BLOCK_BYTES)
+            return self._blocks.get(digest) or await self._block_reads.compute(
+                digest, partial(self._read_block, index, block_index)
             )
-            self._blocks.put(digest, block)
+
+        parts = []
+        blocks = await map_objects(load_block, block_indexes)
+        for block_index, block in zip(block_indexes, blocks, strict=True):
+            self._blocks.put(index.block_digests[block_index], block)
             position = block_index * ARCHIVE_BLOCK_BYTES
             parts.append(block[max(0, start - position) : stop - position])
         return b"".join(parts)
+
+    async def verify_blocks(self, index: FinalIndex) -> None:
+        """Download every block. This raises like `read_verified`."""
+
+        async def verify_block(block_index: int) -> None:
+            await self._read_block(index, block_index)
+
+        await map_objects(verify_block, range(len(index.block_digests)))
+
+    async def _read_block(self, index: FinalIndex, block_index: int) -> bytes:
+        name, digest = (
+            format_block_name(index.location, block_index),
+            index.block_digests[block_index],
+        )
+        return await self.read_verified(index, name, digest, ARCHIVE_BLOCK_BYTES)
 
     async def compute_sum(self, index: FinalIndex) -> StripeSum:
         """Return the verified sum of an archived round, without any file of this disk."""

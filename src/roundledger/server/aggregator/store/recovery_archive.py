@@ -7,6 +7,7 @@ See journal/recovery-from-the-archive.md.
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
+from functools import partial
 from random import Random
 
 from roundledger.protocol.certificates import Certificate, Finalization
@@ -23,6 +24,7 @@ from roundledger.server.aggregator.store.archive import (
     OfflineContext,
     decode_checked,
     encode_checked,
+    map_objects,
 )
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
@@ -118,11 +120,13 @@ class RecoveryObjects:
         async def write_part(part_index: int, data: Buffer) -> tuple[Digest, ...]:
             blocks = split_buffer(data, ARCHIVE_BLOCK_BYTES)
             keys = self._list_block_keys(stripe_index, window, part_index, len(blocks))
-            digests = [
-                (await self.client.ensure_object(key, bytes(block))).summary.digest
-                for key, block in zip(keys, blocks, strict=True)
-            ]
-            return tuple(digests)
+
+            async def write_block(index: int) -> Digest:
+                return (
+                    await self.client.ensure_object(keys[index], bytes(blocks[index]))
+                ).summary.digest
+
+            return tuple(await map_objects(write_block, range(len(blocks))))
 
         weights, optimizer = held.state.to_buffers()
         digests = await write_part(0, weights), await write_part(1, optimizer)
@@ -141,19 +145,18 @@ class RecoveryObjects:
         ]
         if await self.client.inspect_object(keys[0]):
             record_key = self._format_state_key(stripe.index, window, _STATE_RECORD_NAME)
-            for key in record_key, *reversed(keys):
-                await self.client.delete_object(key)
+            for part in [record_key], keys[1:], keys[:1]:
+                await map_objects(self.client.delete_object, part)
 
     async def read_state(
         self, stripe_index: int, window: int, record: StateRecord
     ) -> HeldState | None:
         """Return None unless the blocks give the state that `record` names."""
-        parts = bytearray(), bytearray()
+        parts = []
         for part_index, digests in enumerate(record.block_digests):
-            for key in self._list_block_keys(stripe_index, window, part_index, len(digests)):
-                parts[part_index].extend(
-                    await self.client.read_object(key, ARCHIVE_BLOCK_BYTES) or b""
-                )
+            keys = self._list_block_keys(stripe_index, window, part_index, len(digests))
+            read_block = partial(self.client.read_object, max_bytes=ARCHIVE_BLOCK_BYTES)
+            parts.append(bytearray().join(filter(None, await map_objects(read_block, keys))))
         result = record.commit.result
         if tuple(map(hash_object, parts)) != (result.weights, result.optimizer):
             return None

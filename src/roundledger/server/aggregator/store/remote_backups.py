@@ -12,10 +12,12 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER, Record
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.archive import (
+    MAX_CONCURRENT_OBJECTS,
     ArchiveClient,
     ObjectInfo,
     decode_checked,
     encode_checked,
+    map_objects,
 )
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES, MAX_INDEX_BYTES
 from roundledger.server.aggregator.store.backups import RangeReader
@@ -54,45 +56,48 @@ class RemoteBackups:
         self._durability_ms = stripe.settings.archive_durability_ms
 
     async def find_receipt(self, commit: StripeCommit, pause_ms: int = 0) -> BackupReceipt | None:
-        """Return the receipt if its writes are still there. `pause_ms` precedes each request."""
+        """Return the receipt if its writes are still there. Wait `pause_ms` per request."""
         await asyncio.sleep(pause_ms / 1000)
         key = self._format_key(commit, RECEIPT_NAME)
         data = await self._client.read_object(key, MAX_INDEX_BYTES)
         receipt = decode_checked(data, BackupReceipt)
         if receipt is None or receipt.commit != commit:
             return None
-        for block_index, expected in enumerate(receipt.blocks):
-            await asyncio.sleep(pause_ms / 1000)
+
+        async def is_present(block_index: int) -> bool:
+            await asyncio.sleep(pause_ms * min(len(receipt.blocks), MAX_CONCURRENT_OBJECTS) / 1000)
             info = await self._client.inspect_object(self._format_block_key(commit, block_index))
-            if info is None or _describe_write(info) != expected:
-                return None
-        return receipt
+            return info is not None and _describe_write(info) == receipt.blocks[block_index]
+
+        return receipt if all(await map_objects(is_present, range(len(receipt.blocks)))) else None
 
     async def upload_blocks(
         self, commit: StripeCommit, read_range: RangeReader
     ) -> list[ObjectInfo]:
-        blocks = []
-        for block_index, start in enumerate(range(0, MAX_INTEGER, ARCHIVE_BLOCK_BYTES)):
+        async def upload_block(start: int) -> ObjectInfo:
+            key = self._format_block_key(commit, start // ARCHIVE_BLOCK_BYTES)
             part = await read_range(start, start + ARCHIVE_BLOCK_BYTES)
-            key = self._format_block_key(commit, block_index)
-            blocks.append(await self._client.ensure_object(key, bytes(part.data)))
-            if start + ARCHIVE_BLOCK_BYTES >= part.total_bytes:
-                break
-        return blocks
+            return await self._client.ensure_object(key, bytes(part.data))
+
+        total_bytes = (await read_range(0, 1)).total_bytes
+        return await map_objects(upload_block, range(0, total_bytes, ARCHIVE_BLOCK_BYTES))
 
     async def write_receipt(self, commit: StripeCommit, blocks: Sequence[ObjectInfo]) -> None:
         """Wait until `blocks` are durable. Raise `UnavailableError` if one has changed."""
-        await wait_for_durability(self._durability_ms)
-        for block_index, first in enumerate(blocks):
+
+        async def confirm_block(block_index: int) -> None:
             key = self._format_block_key(commit, block_index)
             while True:
                 current = await self._client.inspect_object(key)
-                durability = judge_durability(first, current, self._durability_ms)
+                durability = judge_durability(blocks[block_index], current, self._durability_ms)
                 if durability is Durability.DURABLE:
-                    break
+                    return
                 if durability is Durability.CHANGED:
                     raise UnavailableError(f"backup object {key} changed before it was durable")
                 await asyncio.sleep(STORE_CLOCK_RESOLUTION_MS / 1000)
+
+        await wait_for_durability(self._durability_ms)
+        await map_objects(confirm_block, range(len(blocks)))
         receipt = BackupReceipt(commit, tuple(map(_describe_write, blocks)))
         key = self._format_key(commit, RECEIPT_NAME)
         await self._client.ensure_object(key, encode_checked(receipt))
@@ -114,6 +119,8 @@ class RemoteBackups:
         size, latest = ARCHIVE_BLOCK_BYTES, dict[int, bytes]()
 
         async def read_block(block_index: int) -> bytes:
+            if block_index in latest:
+                return latest[block_index]
             if receipt is None:
                 key = self._format_block_key(commit, block_index)
                 return await self._client.read_object(key, size) or b""
@@ -122,15 +129,18 @@ class RemoteBackups:
 
         async def read_range(start: int, stop: int) -> ByteRange:
             nonlocal latest
-            parts, total_bytes = [], MAX_INTEGER
-            for block_index in range(start // size, -(-stop // size)):
-                block = latest.get(block_index) or await read_block(block_index)
-                latest, offset = {block_index: block}, block_index * size
-                parts.append(block[max(0, start - offset) : stop - offset])
-                if len(block) < size:
-                    total_bytes = offset + len(block)
-                    break
-            return ByteRange(memoryview(b"".join(parts)), total_bytes)
+            parts, block_indexes = [], range(start // size, -(-stop // size))
+            # Only the first short block shows the end.
+            for first in range(0, len(block_indexes), MAX_CONCURRENT_OBJECTS):
+                batch = block_indexes[first : first + MAX_CONCURRENT_OBJECTS]
+                for block_index, block in zip(
+                    batch, await map_objects(read_block, batch), strict=True
+                ):
+                    latest, offset = {block_index: block}, block_index * size
+                    parts.append(block[max(0, start - offset) : stop - offset])
+                    if len(block) < size:
+                        return ByteRange(memoryview(b"".join(parts)), offset + len(block))
+            return ByteRange(memoryview(b"".join(parts)), MAX_INTEGER)
 
         return read_range
 

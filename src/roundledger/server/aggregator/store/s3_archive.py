@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import boto3
 import botocore.session
 from botocore.config import Config
+from botocore.credentials import CredentialResolver
 from botocore.exceptions import ClientError, IncompleteReadError, ResponseStreamingError
 
 from roundledger.network.tls import is_loopback
@@ -32,15 +33,15 @@ from roundledger.server.aggregator.store.archive import (
     ThrottledError,
     VersionsKeptError,
 )
-from roundledger.storage.local_files import read_file
+from roundledger.server.aggregator.store.s3_credentials import FileCredentials, FileProvider
 
 if TYPE_CHECKING:
     from types_boto3_s3 import S3Client
 
 ResultT = TypeVar("ResultT")
 
-MAX_CONCURRENT_REQUESTS = 4
-MAX_SECRET_KEY_BYTES = 4096
+# At 200 ms per request, these check and upload about 400 MB/s of blocks.
+MAX_CONCURRENT_REQUESTS = 64
 DIGEST_METADATA_KEY = "digest"
 # The answers of a store that lacks a permission or a feature, or has locked the object.
 _REFUSAL_STATUSES = (
@@ -94,27 +95,26 @@ class S3Archive:
                 "machine; use https, or set allow_plain_http = true on a trusted network"
             )
         key_path = base_directory / settings.secret_key_file
-        key_data = read_file(key_path, MAX_SECRET_KEY_BYTES, is_secret=True)
-        secret_key = key_data.decode("utf-8-sig", errors="replace").strip()
-        if not secret_key:
-            raise ConfigurationError(f"secret_key_file {key_path} is empty")
+        provider = FileProvider(FileCredentials(key_path, settings.access_key_id))
         self._bucket = settings.bucket
         # A slow archive must not occupy the threads that the open round needs.
         self._threads = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
-        # With explicit credentials, region and defaults mode, boto3 queries no metadata service.
-        session = boto3.Session(botocore_session=botocore.session.Session(_SESSION_VARIABLES))
+        # With that one provider, and an explicit region and defaults mode, boto3 queries no
+        # metadata service.
+        core_session = botocore.session.Session(_SESSION_VARIABLES)
+        core_session.register_component("credential_provider", CredentialResolver([provider]))
+        session = boto3.Session(botocore_session=core_session)
         self._client: S3Client = session.client(
             "s3",
             endpoint_url=settings.endpoint_url,
             region_name=settings.region,
-            aws_access_key_id=settings.access_key_id,
-            aws_secret_access_key=secret_key,
             config=Config(
                 defaults_mode="standard",  # type: ignore[arg-type]  # The stub says bool.
                 connect_timeout=settings.timeout_ms / 1000,
                 read_timeout=settings.timeout_ms / 1000,
                 retries={"total_max_attempts": 1},
-                s3={"addressing_style": "path"},
+                s3={"addressing_style": settings.addressing_style},
+                max_pool_connections=MAX_CONCURRENT_REQUESTS,
                 use_fips_endpoint=False,
                 use_dualstack_endpoint=False,
                 # The environment's proxy could read and forge plain requests, but not TLS.

@@ -1,0 +1,47 @@
+"""An archive that takes 200 ms per request, as a cloud bucket does."""
+
+import asyncio
+
+import pytest
+
+from roundledger.server.aggregator.repair import archive_checks, archiver
+from roundledger.server.aggregator.store import archived_rounds, remote_backups
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation import archive as simulated_archive
+
+HOST_COUNT, ROUND_COUNT = 8, 6
+# A round's updates fill about 130 blocks.
+BLOCK_BYTES = 4
+
+
+@pytest.fixture(autouse=True)
+def reduce_block_size(monkeypatch):
+    for module in archive_checks, archived_rounds, archiver, remote_backups:
+        monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", BLOCK_BYTES)
+
+
+@pytest.mark.parametrize("stripe_groups", [((0,),), ((0, 1, 2),)])
+@run_simulated
+async def test_the_archive_keeps_up_with_twenty_blocks_per_second(monkeypatch, stripe_groups):
+    monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 200)
+    buckets = {"archive": create_archive(), "backup_bucket": create_archive()}
+    cluster = Cluster(HOST_COUNT, stripe_groups=stripe_groups, scrub_interval_ms=10**7, **buckets)
+    await cluster.start()
+    round_bytes = HOST_COUNT * cluster.nodes[0].members[0].stripe.payload_bytes
+    for _ in range(ROUND_COUNT):
+        await cluster.run_rounds(1, is_finalized=True)
+        await asyncio.sleep(round_bytes / BLOCK_BYTES / 20)
+    assert all(cluster.count_local_rounds(index) <= 2 for index in cluster.indexes)
+    assert sum("receipt" in key for key in cluster.backup_bucket.objects) >= ROUND_COUNT - 3
+
+
+@run_simulated
+async def test_an_archive_that_falls_behind_is_reported(monkeypatch):
+    cluster = await Cluster(HOST_COUNT, stripe_groups=((0,),), archive=create_archive()).start()
+    monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 8_000)
+    await cluster.run_rounds(2, is_finalized=True)
+    await asyncio.sleep(130)
+    assert cluster.list_problems(0) == ["archive_behind"]
+    monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 10)
+    await asyncio.sleep(30)
+    assert not cluster.list_problems(0)
