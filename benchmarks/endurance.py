@@ -252,7 +252,7 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
     report = replay_export(
         export_path, owner.run.manifest.owner_key, thread_count=count_usable_cores()
     )
-    convictions = (*report.convictions, *(item.conviction for item in report.pardons))
+    convictions = (*report.convictions, *(item.conviction for item in report.probations))
     convicted = sorted({item.participant_index for item in convictions})
     if convicted != endurance_run.cheater_indexes:
         raise SystemExit(f"{convicted} were convicted, expected {endurance_run.cheater_indexes}")

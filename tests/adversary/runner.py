@@ -166,7 +166,7 @@ def _get_roles(party):
 
 def _replay_attack(attack, export_directory, final_fake_count):
     report = replay_export(export_directory, reexecute=not final_fake_count)
-    convictions = (*report.convictions, *(item.conviction for item in report.pardons))
+    convictions = (*report.convictions, *(item.conviction for item in report.probations))
     offenders = {item.participant_index for item in convictions}
     assert len(offenders) == sum(bool(party.offences) for party in attack.parties.values())
     assert len(report.advisories) == final_fake_count

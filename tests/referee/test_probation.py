@@ -50,6 +50,8 @@ def test_transient_error_costs_only_updates(monkeypatch, tmp_path):
     async def export_complete_run(cluster):
         state = await wait_for_completion(cluster)
         await export_run(cluster.create_session("user"), cluster.run, tmp_path)
+        incidents = await cluster.observer.reader.fetch_incidents()
+        assert (len(incidents.probations), incidents.pardons, incidents.convictions) == (1, (), ())
         assert await wait_for_departure(cluster) is Departure.RUN_COMPLETE
         return state
 
@@ -58,7 +60,7 @@ def test_transient_error_costs_only_updates(monkeypatch, tmp_path):
     assert LAST_ROUND / 2 <= state.participants[0].credited_round_count < LAST_ROUND
     assert list_statuses(cluster)[1:] == [ProbationStatus.PENDING, ProbationStatus.ACTIVE]
     report = replay_export(tmp_path, reexecute=True)
-    assert (report.final_rounds, len(report.pardons)) == (LAST_ROUND, 1)
+    assert (report.final_rounds, len(report.probations), report.pardons) == (LAST_ROUND, 1, ())
 
 
 def test_host_whose_dependency_differs_on_one_slot_is_not_convicted_at_the_end(monkeypatch):

@@ -163,8 +163,13 @@ def _format_report(report: ReplayReport) -> list[str]:
         f"Checked: {'; '.join(counts)}.",
         *(
             f"Convicted: participant {item.participant_index}, for {item.offence} in round "
-            f"{item.slot.round_number}{'' if item in report.convictions else ', and pardoned'}."
-            for item in (*(pardon.conviction for pardon in report.pardons), *report.convictions)
+            f"{item.slot.round_number}{outcome}."
+            for outcome, convictions in (
+                (", and pardoned", [item.conviction for item in report.pardons]),
+                (", and readmitted on probation", [item.conviction for item in report.probations]),
+                ("", report.convictions),
+            )
+            for item in convictions
         ),
         *(
             f"Not re-executed: host {slot.host_index} in round {slot.round_number}, "

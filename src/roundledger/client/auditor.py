@@ -140,7 +140,7 @@ class ChallengeOutcome(NamedTuple):
 
 async def fetch_challenge_outcome(context: ParticipantContext, header: Header) -> ChallengeOutcome:
     incidents = await Reader(context.session).fetch_incidents()
-    convictions = [*incidents.convictions, *(item.conviction for item in incidents.pardons)]
+    convictions = incidents.list_all_convictions()
     log_indexes = {item.log_index for item in convictions if item.slot == header.slot}
     log_indexes.update(item.log_index for item in incidents.advisories if item.slot == header.slot)
     is_correct = await _fetch_verdict(context, header, sorted(log_indexes))

@@ -296,7 +296,7 @@ class TakedownPlanner:
     async def list_proof_indexes(self, removal: RemoveData) -> list[int]:
         """Return the log indexes of the verdicts whose fraud proofs can hold removed data."""
         incidents = await self._reader.fetch_incidents()
-        convictions = (*incidents.convictions, *(item.conviction for item in incidents.pardons))
+        convictions = incidents.list_all_convictions()
         proved = [item for item in convictions if item.offence is Offence.FALSE_OPERATION]
         # A key's later fakes convict nobody, but their verdicts can have a proof too.
         verdicts = [(item.log_index, item.slot) for item in proved]

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
-from roundledger.ledger.audits.pardons import list_pardons
+from roundledger.ledger.audits.pardons import select_pardons
 from roundledger.ledger.certification import (
     build_final_slot,
     build_finalization,
@@ -98,6 +98,8 @@ class ReplayReport:
     epoch: int
     convictions: tuple[Conviction, ...]
     pardons: tuple[PardonedConviction, ...]
+    # The convictions that the start of a probation has ended.
+    probations: tuple[PardonedConviction, ...]
     advisories: tuple[Advisory, ...]
     withdrawals: tuple[Withdraw, ...]
     # How many of each kind of object the replay checked.
@@ -213,7 +215,8 @@ def _run_replay(
         checkpoint_round=fetched.round_number if fetched else None,
         epoch=state.epoch,
         convictions=tuple(state.convictions.values()),
-        pardons=tuple(list_pardons(state)),
+        pardons=select_pardons(state, by_probation=False),
+        probations=select_pardons(state, by_probation=True),
         advisories=tuple(dict.fromkeys(advisories)),
         withdrawals=tuple(dict.fromkeys(withdrawals)),
         checked_counts={"entries": state.log_index, **replay.counts},

@@ -222,6 +222,8 @@ class Probation(Struct):
     status: ProbationStatus
     # The ledger time from which a pending one can start.
     start_ms: int = 0
+    # The entry that started it in this run, or 0.
+    start_index: int = 0
 
 
 class FinalRange(Struct):

@@ -187,6 +187,12 @@ class IncidentsReply(Reply, frozen=True):
     variations: tuple[Variation, ...] = ()
     withdrawals: tuple[Withdraw, ...] = ()
     pardons: tuple[PardonedConviction, ...] = ()
+    # The convictions that the start of a probation has ended, without the owner.
+    probations: tuple[PardonedConviction, ...] = ()
+
+    def list_all_convictions(self) -> list[Conviction]:
+        return [*self.convictions, *(i.conviction for i in (*self.pardons, *self.probations))]
+
     # As in a certificate.
     ancestors: tuple[AncestorStatus, ...] = ()
 

@@ -88,7 +88,8 @@ def is_replayable(state: LedgerState, header: Header) -> bool:
 def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> None:
     """Call after the verdict's convictions, when `index` is convicted or has a pardon."""
     if not state.audits.is_on_probation(index):
-        state.audits.probations[index] = Probation(ProbationStatus.EXHAUSTED)
+        exhausted = ProbationStatus.EXHAUSTED
+        state.audits.probations.setdefault(index, Probation(exhausted)).status = exhausted
     if not _has_disproved_pass(state, index, slot):
         conviction = state.convictions.get(index) or state.audits.pardons[index][-1].conviction
         disproved = DisprovedPass(slot, conviction.log_index)
@@ -103,6 +104,12 @@ def _has_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot)
 
 def list_pardons(state: LedgerState) -> list[PardonedConviction]:
     return [pardon for pardons in state.audits.pardons.values() for pardon in pardons]
+
+
+def select_pardons(state: LedgerState, *, by_probation: bool) -> tuple[PardonedConviction, ...]:
+    """Return the convictions that the start of a probation has ended, or else the owner's order."""
+    start_indexes = {item.start_index for item in state.audits.probations.values()}
+    return tuple(i for i in list_pardons(state) if (i.log_index in start_indexes) == by_probation)
 
 
 def list_offenders(state: LedgerState) -> list[ParticipantIndex]:

@@ -48,7 +48,8 @@ def start_probation(state: LedgerState, index: ParticipantIndex) -> None:
     if not _can_start_probation(state, index, state.time_ms):
         raise RejectedCommandError(f"no probation of participant {index} is due")
     end_conviction(state, index)
-    state.audits.probations[index].status = ProbationStatus.ACTIVE
+    probation = state.audits.probations[index]
+    probation.status, probation.start_index = ProbationStatus.ACTIVE, state.log_index
 
 
 def check_inherited_probation(state: LedgerState, inherited: InheritedProbation) -> None:

@@ -24,11 +24,12 @@ export function createPinnedReader(position) {
     fetchJson(path, { ...parameters, epoch: position.epoch, min_log_index: position.log_index });
 }
 
-/** Return the incidents, whose `convictions` include the pardoned ones, in the ledger's order. */
+/** Return the incidents, whose `convictions` include the ended ones, in the ledger's order. */
 export async function fetchIncidents(read) {
   const incidents = await read("incidents");
   const pardoned = incidents.pardons.map(({ conviction }) => ({ ...conviction, isPardoned: true }));
-  const convictions = [...incidents.convictions, ...pardoned];
+  const readmitted = incidents.probations.map(({ conviction }) => ({ ...conviction, isReadmitted: true }));
+  const convictions = [...incidents.convictions, ...pardoned, ...readmitted];
   return { ...incidents, convictions: convictions.sort((a, b) => a.log_index - b.log_index) };
 }
 

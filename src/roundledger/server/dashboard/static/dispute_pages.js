@@ -31,6 +31,7 @@ export function createOffenceLink(conviction) {
   const link = isOfRelatedRun(conviction)
     ? createElement("span", {}, "convicted in an earlier or later run")
     : createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
+  if (conviction.isReadmitted) return createInlineList(link, createNote("returned on probation"));
   return conviction.isPardoned ? createInlineList(link, createNote("pardoned")) : link;
 }
 

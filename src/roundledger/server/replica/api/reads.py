@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from roundledger.ledger.audits.pardons import list_pardons
+from roundledger.ledger.audits.pardons import select_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.certification import list_voided_contributions, list_withdrawals
@@ -151,7 +151,8 @@ class ReadService:
             tuple(state.taints),
             tuple(state.variations),
             withdrawals=list_withdrawals(state),
-            pardons=tuple(list_pardons(state)),
+            pardons=select_pardons(state, by_probation=False),
+            probations=select_pardons(state, by_probation=True),
             ancestors=list_ancestor_statuses(state),
         )
 
