@@ -25,6 +25,7 @@ from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFoundError
 from roundledger.training.aggregation import apply_delta, deserialize_weights, hash_weights
+from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.layout import get_delta_bytes, get_weights_bytes
 from roundledger.training.weights import Weights
@@ -35,6 +36,8 @@ MAX_VERSION_COUNT = 40
 MAX_PARALLEL_STRIPES = 8
 # Per stripe. A rollback replaces about this many rounds: the window and the open one.
 MAX_PARALLEL_DELTAS = 5
+# This many are added in one pass and share one hash. See journal/batched-catch-up.md.
+MAX_DELTAS_PER_PASS = 60
 
 
 class _Stripe:
@@ -46,7 +49,7 @@ class _Stripe:
         self.partial_snapshot: tuple[Version, Download] | None = None
         # By digest: verified deltas that are not applied yet. They outlive a cancelled load.
         self.fetched_deltas: dict[Digest, Buffer] = {}
-        self._max_version_count = max_version_count
+        self.max_version_count = max_version_count
 
     def get_values(self, version: Version) -> Int32Array | None:
         if version in self.versions:
@@ -55,7 +58,7 @@ class _Stripe:
 
     def store_values(self, version: Version, values: Int32Array) -> None:
         self.versions[version] = values
-        if len(self.versions) > self._max_version_count:
+        if len(self.versions) > self.max_version_count:
             self.versions.popitem(last=False)
 
 
@@ -243,18 +246,20 @@ class WeightsCache:
         deltas: Mapping[Digest, Buffer],
     ) -> Int32Array:
         values = stripe.versions[source]
-        for index, step in enumerate(steps):
-            delta_digest = step.stripe_deltas[stripe.index]
-            if not (delta := deltas.get(delta_digest)):
-                if delta_digest not in stripe.fetched_deltas:
-                    batch = steps[index : index + MAX_PARALLEL_DELTAS]
-                    # A group that lost these may need this client's update to judge them.
-                    is_optional = any(item.sign < 0 for item in steps[index + len(batch) :])
-                    await _fetch_deltas(downloader, stripe, batch, deltas.keys(), is_optional)
-                delta = stripe.fetched_deltas.pop(delta_digest)
+        for group in _group_steps(steps, stripe.max_version_count):
+            step, keys = steps[group[-1]], [steps[i].stripe_deltas[stripe.index] for i in group]
+            if any(key not in deltas and key not in stripe.fetched_deltas for key in keys):
+                stop = max(group.stop, group.start + MAX_PARALLEL_DELTAS)
+                # A group that lost these may need this client's update to judge them.
+                is_optional = any(item.sign < 0 for item in steps[stop:])
+                batch = steps[group.start : stop]
+                await _fetch_deltas(downloader, stripe, batch, deltas.keys(), is_optional)
+            payloads = [deltas.get(key) or stripe.fetched_deltas[key] for key in keys]
             values, digest = await compute_by_size(
-                values.nbytes, partial(self._apply_delta, values, delta, step.sign)
+                values.nbytes, partial(self._apply_deltas, values, payloads, step.sign)
             )
+            for key in keys:
+                stripe.fetched_deltas.pop(key, None)
             if step is steps[-1]:
                 expected_digest = target_digest
             elif link := self._lineage.links.get(step.result):
@@ -271,12 +276,23 @@ class WeightsCache:
             stripe.store_values(step.result, values)
         return values
 
-    def _apply_delta(
-        self, values: Int32Array, delta: Buffer, sign: int
+    def _apply_deltas(
+        self, values: Int32Array, deltas: Sequence[Buffer], sign: int
     ) -> tuple[Int32Array, Digest]:
-        result = apply_delta(self._recipe, values, delta, sign)
+        result = apply_delta(self._recipe, values, deltas[0], sign)
+        create_codec(self._recipe.delta_codec).accumulate(deltas[1:], result, sign)
         result.flags.writeable = False
         return result, hash_weights(result)
+
+
+def _group_steps(steps: list[DeltaStep], kept_count: int) -> Iterator[range]:
+    """Join forward steps, except where the cache would keep the version between them."""
+    start = 0
+    for stop, step in enumerate(steps, 1):
+        is_kept = stop > len(steps) - kept_count
+        if is_kept or step.sign < 0 or stop - start == MAX_DELTAS_PER_PASS:
+            yield range(start, stop)
+            start = stop
 
 
 async def _fetch_deltas(
@@ -297,7 +313,8 @@ async def _fetch_deltas(
         )
 
     missing = [key for key in round_numbers if key not in fetched and key not in held_digests]
-    await run_concurrently(map(fetch_delta, missing))
+    for start in range(0, len(missing), MAX_PARALLEL_DELTAS):
+        await run_concurrently(map(fetch_delta, missing[start : start + MAX_PARALLEL_DELTAS]))
 
 
 async def _fetch_snapshot(
