@@ -7,7 +7,13 @@ from collections.abc import Iterable
 
 from msgspec import structs
 
-from roundledger.protocol.recipe import CodecName, CodecSpec, Recipe
+from roundledger.protocol.recipe import (
+    CHUNK_PARAMETERS,
+    LARGE_MODEL_UPDATE_CODEC,
+    CodecName,
+    CodecSpec,
+    Recipe,
+)
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import MAX_MAGNITUDE
@@ -19,9 +25,10 @@ ALL_CODECS = (
     CodecSpec(),
     CodecSpec(CodecName.TERNARY),
     CodecSpec(CodecName.TOP_K, 64, 2),
-    CodecSpec(CodecName.BALANCED, 64, 1),
+    LARGE_MODEL_UPDATE_CODEC,
 )
-_PARAMETER_COUNT = 64
+# Whole chunks and a partial one can have different kernels.
+_PARAMETER_COUNT = CHUNK_PARAMETERS + 64
 # Under the largest norm cap, the first count is summed in int32 and the second in int64.
 _UPDATE_COUNTS = (1, 2**31 // MAX_MAGNITUDE)
 

@@ -35,6 +35,8 @@ Layout = tuple[int, int, int, int]
 # The indexes of some entries, and their codes or values.
 _Entries = tuple[Int32Array, Int32Array]
 
+# The layout of large models, whose whole chunks `vector_kernels` takes.
+_VECTOR_LAYOUT = (57, 6, 1, 17)
 _BLOCK_CHUNKS = BLOCK_PARAMETERS // CHUNK_PARAMETERS
 _VALUES_PER_CACHE_LINE = 16
 # Entries are decoded this many at a time, by vector instructions.
@@ -63,6 +65,10 @@ class TopKCodec(Codec):
         arrays = [self.view_payload(payload, parameter_count) for payload in payloads]
         return view_read_only(np.stack(list(map(self._split_records, arrays))))
 
+    def count_vector_chunks(self, parameter_count: int) -> int:
+        """Return how many of a payload's first chunks `vector_kernels` can take."""
+        return parameter_count // CHUNK_PARAMETERS if self.layout == _VECTOR_LAYOUT else 0
+
     def _split_records(self, payload: ByteArray) -> ByteArray:
         return payload.reshape(-1, self._record_bytes)
 
@@ -81,12 +87,26 @@ class TopKCodec(Codec):
     def _find_defect(
         self, payload: ByteArray, parameter_count: int, squared_cap: int
     ) -> tuple[int, int]:
-        records = self._split_records(payload)
-        return _find_defect(records, parameter_count, squared_cap, self.layout)
+        if valid_count := self.count_vector_chunks(parameter_count):
+            from roundledger.training.codecs.vector_kernels import count_valid_chunks
+
+            valid_count = count_valid_chunks(payload, valid_count, squared_cap)
+        defect, chunk_index = _find_defect(
+            self._split_records(payload)[valid_count:],
+            parameter_count - valid_count * CHUNK_PARAMETERS,
+            squared_cap,
+            self.layout,
+        )
+        return defect, valid_count + chunk_index
 
     def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
-        batch = self.stack_records([payload.data for payload in payloads], len(totals))
-        _accumulate_batch(batch, totals, sign, self.layout)
+        if chunk_count := self.count_vector_chunks(len(totals)):
+            from roundledger.training.codecs.vector_kernels import process_chunks
+
+            process_chunks(payloads, chunk_count, totals, sign)
+        if len(totals := totals[chunk_count * CHUNK_PARAMETERS :]):
+            tails = [payload[chunk_count * self._record_bytes :].data for payload in payloads]
+            _accumulate_batch(self.stack_records(tails, len(totals)), totals, sign, self.layout)
 
 
 @jit

@@ -14,7 +14,7 @@ from roundledger.training.aggregation import StripeSum
 
 # Adding a batch reads and writes all totals, however sparse its payloads are. They therefore wait
 # until they have one byte for this many parameters. Dense payloads never wait.
-MAX_PARAMETERS_PER_BATCH_BYTE = 4
+MAX_PARAMETERS_PER_BATCH_BYTE = 3
 
 
 class RunningSum:

@@ -1,0 +1,31 @@
+# Vector kernels for the large models' codec
+
+**Problem.** At 1.2 billion parameters and 600 hosts, validating, summing and screening updates took 369 of a round's 1,700 server core-seconds, against a roofline
+of 14. A record has 57 entries in 67 bytes. The general kernels decode it in loops of unknown length, allocate per block, and add to 512 KiB of totals at a time.
+
+**Design.** The format is unchanged. For this one layout, a record is decoded as one vector of 64 lanes in portable LLVM IR, and a batch is added chunk by chunk, so that the
+16 KiB of totals stay in the level-1 cache. The general kernels keep every other layout and a last, partial chunk, and name a defect that the vector kernel has found.
+
+Milliseconds of CPU per payload of 409 kB (25 million parameters), the best and the worst of five calls on one core of a busy 2.6 GHz EPYC with AVX-512:
+
+| Operation | General | A prototype | Chosen | Roofline |
+|---|---|---|---|---|
+| Validate | 0.66 to 0.70 | 0.11 | 0.10 to 0.11 | 0.04: one memory pass |
+| Add, batch of 1 | 5.6 to 7.2 | 3.1 to 3.2 | 3.4 to 3.7 | |
+| Add, batch of 5 | 2.35 to 2.49 | 1.96 to 2.02 | 0.94 to 0.98 | |
+| Add, batch of 15 | 1.50 to 1.63 | 1.43 to 1.46 | 0.46 to 0.48 | |
+| Add, batch of 60 | 1.11 to 1.12 | 0.61 to 0.63 | 0.34 to 0.35 | 0.13: 348,000 additions of one cycle |
+
+The prototype differs in two ways, which explain its column.
+
+- It copied each batch into one array. Records are now named by address.
+- It prefetched the next chunk's 256 cache lines in one burst, which stalls the core once its miss buffers are full. Each record now requests its share of them.
+
+**Batches stay at 20.** The plan was 60, because the prototype gained most there. With the spread prefetch, 60 would save 0.08 ms per payload, or 7 core-seconds per round, and hold
+three times the memory in every stripe. The running sum now waits for a whole batch of 20 instead of 15.
+
+**What remains** is about 145 cycles per record: 15 table steps for the bitmap, and three loads and a store for each entry. AVX-512's byte compression would replace
+the table, but LLVM emits scalar code for it on other processors, and two paths would need two kinds of test machine. It was not built.
+
+**Tests.** `tests/training/test_vector_kernels.py` compares sums and the verdict on every flipped bit with the plain Python reference, also compiled for a generic processor.
+The self-test's known answers cover this layout.
