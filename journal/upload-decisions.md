@@ -11,7 +11,7 @@ it waits is judged twice, before and after its write, and needs no barrier.
 | Question | Choice | Why |
 |---|---|---|
 | A second barrier after the write | None | Any barrier after the request's arrival makes the answer true at some time during the request, which is all that `stored` and the refusals promise |
-| Counting the key's pardons around a barrier, to excuse a substitute's second header | Deleted | `EQUIVOCATION` is provisional like the others, and is judged again in the current state |
+| Counting the key's pardons around a barrier, to excuse a substitute's second header | Deleted | A substitute's `EQUIVOCATION` is provisional like the others, and is judged again in the current state. A first version did that for hosts too, which kept their evidence off the disk while the replicas were paused |
 | A barrier before every refusal | No | `round_closed` is permanent and frequent, and would cost a call to the leader |
 
 **A wrong first version** recorded whether the write was durable when it ended. A rollback during the barrier can resolve that update and reopen its round, and

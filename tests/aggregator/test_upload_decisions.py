@@ -61,7 +61,7 @@ def test_an_upload_that_is_accepted_in_time_needs_no_barrier(script):
         (Stage.DURABLE, [SYNCHRONIZE, "stored"]),
         (Stage.UNCONFIRMED, ["unavailable"]),
         (Stage.RESOLVED, ["unavailable"]),
-        (None, [SYNCHRONIZE, "invalid"]),
+        (None, ["invalid"]),
     ],
 )
 def test_the_write_decides_about_a_header_that_stays_admissible(script, stage, expected):
@@ -78,7 +78,7 @@ def test_only_a_refusal_that_a_later_entry_can_undo_needs_a_barrier(script):
     assert list_decisions(script, stale) == [VALIDATE, SYNCHRONIZE, "stale_base"]
     script.apply(Accept((sign_header(script),)))
     second = sign_header(script, variant="other")
-    assert list_decisions(script, second) == [VALIDATE, SYNCHRONIZE, "invalid"]
+    assert list_decisions(script, second) == [VALIDATE, "invalid"]
     script.seal_round()
     assert list_decisions(script, late) == [VALIDATE, "round_closed"]
 

@@ -51,7 +51,6 @@ _PROVISIONAL_ADMISSIONS = (
     # As an answer, this means `stored`, and another node may have answered `accepted` already.
     Admission.ADMISSIBLE,
     Admission.CONVICTED,
-    Admission.EQUIVOCATION,
     Admission.NOT_ELIGIBLE,
     Admission.NOT_ENROLLED,
     Admission.OTHER_EXCLUSIONS,
@@ -100,9 +99,16 @@ def decide_upload(
         if not progress.is_written:
             return Step.STORE
         admission = _judge_write(state, upload, progress.pending)
-    if admission in _PROVISIONAL_ADMISSIONS and not progress.is_synchronized:
+    if _is_provisional(admission, header) and not progress.is_synchronized:
         return Step.SYNCHRONIZE
     return _get_status(state, header, admission)
+
+
+def _is_provisional(admission: Admission, header: Header) -> bool:
+    if admission is Admission.EQUIVOCATION:
+        # A pardoned substitute may fill its slot again. A host is removed from the round for good.
+        return header.executor_index != header.slot.host_index
+    return admission in _PROVISIONAL_ADMISSIONS
 
 
 def _authenticate_header(state: LedgerState, signed_header: SignedHeader) -> Admission | None:
