@@ -50,6 +50,8 @@ def test_transient_error_costs_only_updates(monkeypatch, tmp_path):
     async def export_complete_run(cluster):
         state = await wait_for_completion(cluster)
         await export_run(cluster.create_session("user"), cluster.run, tmp_path)
+        status = await cluster.observer.reader.fetch_status()
+        assert (status.conviction_count, status.probation_key_count) == (1, 1)
         incidents = await cluster.observer.reader.fetch_incidents()
         assert (len(incidents.probations), incidents.pardons, incidents.convictions) == (1, (), ())
         assert await wait_for_departure(cluster) is Departure.RUN_COMPLETE

@@ -82,7 +82,7 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "checkpoint": status.final_checkpoint_digest.hex(),
         "participants": f"hosts {status.host_count}{_format_online(status.online_host_count)}, "
         f"auditors {status.auditor_count}{_format_online(status.online_auditor_count)}, "
-        f"convicted {status.conviction_count}, on probation {status.probation_key_count}",
+        f"convicted {status.conviction_count} (on probation: {status.probation_key_count})",
         "audits": f"pending {status.pending_audit_count}, "
         f"rounds in the backlog {status.backlog_round_count}",
         "audit policy": status.audit_assurance,

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,6 +15,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
+from roundledger.protocol.api.disputes import SUBMIT_HINT, Hint, HintRequest
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_CHALLENGE,
@@ -33,7 +35,7 @@ from roundledger.protocol.audits import (
 )
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -56,15 +58,20 @@ MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
 FINDING_POLL_INTERVAL_MS = 1_000
+HINT_TIMEOUT_MS = 5_000
 
 
 async def reexecute_header(
-    context: ParticipantContext, header: Header, inputs: tuple[Weights, Dataset]
+    context: ParticipantContext,
+    header: Header,
+    inputs: tuple[Weights, Dataset],
+    on_mismatch: Callable[[], None] = lambda: None,
 ) -> Execution | None:
     """Return the execution to answer an audit with, or None if this machine must stay silent."""
     execution = await context.runner.reexecute_header(header, *inputs)
     if _matches_header(context, execution, header):
         return execution
+    on_mismatch()
     # A false challenge convicts its signer, and one transient error would cause it.
     repeated = await context.runner.reexecute_header(header, *inputs)
     if repeated == execution:
@@ -286,7 +293,27 @@ class Auditor:
         header = audit.task.header.body
         load_inputs = partial(self._context.load_inputs, header.slot, audit.task.stripe_weights)
         inputs = await self._loads.load_in_background(load_inputs)
-        return await reexecute_header(self._context, header, inputs)
+        send_hints = partial(self._send_hints, audit.task)
+        return await reexecute_header(self._context, header, inputs, send_hints)
+
+    def _send_hints(self, task: AuditTask) -> None:
+        """Let the referees start while this machine repeats its execution. Nothing is retried."""
+        context = self._context
+        hint = Hint(
+            auditor_index=context.participant_index,
+            contribution_id=task.contribution_id,
+            header_digest=hash_header(context.run.run_id, task.header.body),
+        )
+        request = HintRequest(context.sign_statement(hint), context.session.position.log_index)
+
+        async def send_hint(referee_name: str) -> None:
+            with suppress(RoundledgerError):
+                await context.session.transport.call(
+                    referee_name, SUBMIT_HINT, request, timeout_ms=HINT_TIMEOUT_MS
+                )
+
+        for name in context.resources.referee_names:
+            self._scope.create_task(send_hint(name))
 
     async def _submit_pass(self, task: AuditTask, step_digests: tuple[Digest, ...]) -> None:
         context = self._context

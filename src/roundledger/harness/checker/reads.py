@@ -111,6 +111,7 @@ class ReadChecker:
             final_checkpoint_digest=state.final.checkpoint_digest,
             is_run_complete=state.is_run_complete,
         )
+        probation_count = self._timeline.count_keys_on_probation(log_index)
         require_fields(
             Check.SINGLE_STATE,
             status,
@@ -118,7 +119,8 @@ class ReadChecker:
             head_checkpoint_digest=state.head.checkpoint_digest,
             open_round=state.open_attempts[-1].round_number if state.open_attempts else None,
             non_final_round_count=state.last_opened_round - state.final.round_number,
-            conviction_count=len(self._timeline.list_convicted(log_index)),
+            conviction_count=len(self._timeline.list_convicted(log_index)) + probation_count,
+            probation_key_count=probation_count,
             advisory_count=len(self._timeline.list_advisories(log_index)),
             time_ms=state.time_ms,
         )

@@ -203,6 +203,9 @@ class Timeline:
     def is_on_probation(self, participant_index: int, log_index: int) -> bool:
         return bisect_right(self.probation_indexes.get(participant_index, ()), log_index) % 2 == 1
 
+    def count_keys_on_probation(self, log_index: int) -> int:
+        return sum(self.is_on_probation(index, log_index) for index in self.probation_indexes)
+
     def list_due_probations(self) -> list[int]:
         return sorted(self.offered_probations - {index for index, _ in self.disproved_passes})
 

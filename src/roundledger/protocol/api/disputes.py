@@ -9,10 +9,10 @@ from roundledger.protocol.evidence import (
     OperationCounts,
     TraceClaim,
 )
-from roundledger.protocol.identifiers import ParticipantField
+from roundledger.protocol.identifiers import ContributionField, ParticipantField
 from roundledger.protocol.orders import RefereeInstance
 from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import Signed, Statement
+from roundledger.protocol.signatures import NamedStatement, Signed, Statement
 
 MAX_MOVE_BYTES = MAX_WITNESS_BYTES + DEFAULT_MAX_REQUEST_BYTES
 # One exchange descends this many levels of a value's hash tree.
@@ -103,6 +103,21 @@ class MoveRequest(Message, frozen=True):
     answer: Answer
 
 
+class Hint(NamedStatement, frozen=True, kw_only=True):
+    """The auditor's first execution differs from the header. It is no evidence against anybody."""
+
+    DOMAIN = "hint"
+
+    auditor_index: ParticipantField
+    contribution_id: ContributionField
+    header_digest: Digest
+
+
+class HintRequest(Message, frozen=True):
+    hint: Signed[Hint]
+    min_log_index: Unsigned = 0
+
+
 class RefereeInstanceReply(Reply, frozen=True):
     instance: RefereeInstance
 
@@ -132,4 +147,11 @@ SUBMIT_MOVE = Endpoint(
     Reply,
     "Answer a question. A move that answers no pending question is ignored.",
     Route(NodeRole.REFEREE, "POST", "/v1/moves"),
+)
+SUBMIT_HINT = Endpoint(
+    "submit_hint",
+    HintRequest,
+    Reply,
+    "Let an idle referee start on an assigned audit before its challenge. It may be ignored.",
+    Route(NodeRole.REFEREE, "POST", "/v1/hints"),
 )

@@ -106,7 +106,7 @@ class Status(Reply, frozen=True):
     best_loss: RoundLoss | None = None
     # Problems of the whole run. Those of one node are in `nodes`.
     problems: tuple[Problem, ...] = ()
-    # The keys whose probation is active. `conviction_count` does not include them.
+    # The keys whose probation is active. `conviction_count` includes them.
     probation_key_count: Unsigned = 0
     # What the audit policy in force lets through.
     audit_assurance: str = ""

@@ -30,11 +30,13 @@ class Case(NamedTuple):
         return self.header.body.slot
 
 
-def list_cases(state: LedgerState, suspected: Iterable[Case] = ()) -> list[Case]:
+def list_cases(
+    state: LedgerState, suspected: Iterable[Case] = (), hinted: Iterable[Case] = ()
+) -> list[Case]:
     """Put first what is most likely a fake on which hosts are training.
 
     A key's false challenges then cannot delay a verdict that matters. `suspected` are the slots of
-    equivocations. They hold finality, unlike the rechecks of final rounds.
+    equivocations. They hold finality, unlike `hinted` and the rechecks of final rounds.
     """
     struck = [
         (item.has_pass, Case(item.header, item.stripe_weights))
@@ -69,6 +71,7 @@ def list_cases(state: LedgerState, suspected: Iterable[Case] = ()) -> list[Case]
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
         suspected,
+        hinted,
         iterate_audits(is_final=True),
     )
     return list(dict.fromkeys(cases))

@@ -31,6 +31,7 @@ from roundledger.server.referee.conviction_guard import ConvictionGuard
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.exchanges import ExchangeRouter
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.waiting import ChangeNotifier
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.registry import is_built_in
 
@@ -72,6 +73,7 @@ class Judge:
         self._prompt_ms = settings.prompt_game_ms
         self._conviction_lock = asyncio.Lock()
         self._games: dict[Header, _GameProgress] = {}
+        self._game_starts = ChangeNotifier()
 
     async def play_game(self, challenge: Challenge) -> None:
         """Keep the game's proofs for `settle_case` until cancelled, when the dispute has closed."""
@@ -79,6 +81,7 @@ class Judge:
         self._games[header] = progress = _GameProgress(
             get_monotonic_ms() + self._compute_prompt_ms()
         )
+        self._game_starts.notify()
         try:
             try:
                 if await self._evaluator.reads_replacement(header.slot):
@@ -110,18 +113,23 @@ class Judge:
             if self._games.get(header) is progress:
                 del self._games[header]
 
-    async def settle_case(self, case: Case) -> None:
+    async def settle_case(self, case: Case, *, is_hinted: bool = False) -> None:
         """Re-execute the slot of `case`, and propose what follows from the result."""
-        header = case.header.body
+        header, prompt_until_ms = case.header.body, get_monotonic_ms() + self._compute_prompt_ms()
+        obtain_results = self._evaluator.confirm_result if is_hinted else self._obtain_results
         try:
-            result, *confirmations = await self._obtain_results(case)
+            result, *confirmations = await obtain_results(case)
         except NoResultError as error:
             await self._record_variation(case, error)
             return
+        if is_hinted:  # After short executions, a challenge and its proof may still be prompt.
+            remaining_ms = prompt_until_ms - get_monotonic_ms()
+            await self._game_starts.wait_until(lambda: header in self._games, max(0, remaining_ms))
         progress = self._games.get(header) or _GameProgress()
         progress.is_awaited = True
         if header in self._games:
-            await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
+            end_ms = prompt_until_ms if is_hinted else progress.prompt_until_ms
+            await wait_for_event(progress.end_event, end_ms - get_monotonic_ms())
         if any(confirmation != result for confirmation in confirmations):
             raise VerificationError("a confirmed result changed in this machine's memory")
         self.guard.record_result(self._follower.state, case, result)

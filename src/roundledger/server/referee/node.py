@@ -17,6 +17,7 @@ from roundledger.protocol.api.disputes import (
     GET_QUESTION,
     GET_REFEREE_INSTANCE,
     MAX_MOVE_BYTES,
+    SUBMIT_HINT,
     SUBMIT_MOVE,
     RefereeInstanceReply,
 )
@@ -38,6 +39,7 @@ from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, list_cases
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.hints import Hints
 from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
 from roundledger.server.referee.reference_search import ReferenceSearch
@@ -86,6 +88,7 @@ class Referee:
         self._losses = LossRecorder(
             context, follower, self._evaluator, self._compute_standby_delay_ms
         )
+        self._hints = Hints(follower, self._job_event.set)
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
         self._has_passed_self_test = False
         follower.entry_listeners.append(lambda _: self._job_event.set())
@@ -97,6 +100,7 @@ class Referee:
         )
         self.service.bind(GET_QUESTION, judge.router.get_question)
         self.service.bind(SUBMIT_MOVE, judge.router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
+        self.service.bind(SUBMIT_HINT, self._hints.submit_hint)
         self.service.bind(GET_REFEREE_INSTANCE, self._get_instance)
         self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)
 
@@ -131,6 +135,7 @@ class Referee:
             **self._judge.counts,
             "reexecutions": self._evaluator.reexecution_count
             + self._repair_evaluator.reexecution_count,
+            "hints": self._hints.accepted_count,
             "disagreements": self._evaluator.disagreement_count,
         }
         return {f"roundledger_referee_{name}_total": count for name, count in counts.items()}
@@ -161,7 +166,10 @@ class Referee:
         while True:
             self._job_event.clear()
             suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
-            cases = [*self._suspect_cases, *list_cases(self.state, suspected)]
+            cases = [
+                *self._suspect_cases,
+                *list_cases(self.state, suspected, self._hints.list_cases()),
+            ]
             self._evaluator.order_cases(cases)
             self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
@@ -228,7 +236,8 @@ class Referee:
 
     async def _settle_case(self, case: Case) -> None:
         try:
-            await self._retry_executions(case.slot, partial(self._judge.settle_case, case))
+            settle = partial(self._judge.settle_case, case, is_hinted=case in self._hints)
+            await self._retry_executions(case.slot, settle)
         except CorruptMemoryError:
             # The case itself may be damaged. Its removal cancels this job, which must still raise.
             with suppress(asyncio.CancelledError):

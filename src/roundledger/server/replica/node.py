@@ -224,7 +224,7 @@ class Replica:
             "roundledger_hosts": status.host_count,
             "roundledger_auditors": status.auditor_count,
             # A counter must not fall at a pardon: its readers would take that for a restart.
-            "roundledger_convictions_total": status.conviction_count + pardon_count,
+            "roundledger_convictions_total": len(self.state.convictions) + pardon_count,
             "roundledger_advisories_total": status.advisory_count,
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }

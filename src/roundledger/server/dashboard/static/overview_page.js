@@ -39,7 +39,7 @@ function formatOnline(onlineCount, enrolledCount) {
   return `${onlineCount === null ? "?" : formatCount(onlineCount)} of ${enrolled}`;
 }
 
-function createFigures(status, measured, { pardons, probations }) {
+function createFigures(status, measured, { convictions, pardons }) {
   const pardonNote = pardons.length > 0 ? `${pardons.length} pardoned, ` : "";
   const latest = measured.at(-1);
   const finalityNote = latest?.round_number > status.final_round ? ", not final" : "";
@@ -60,7 +60,7 @@ function createFigures(status, measured, { pardons, probations }) {
     ["Open disputes", status.open_dispute_count, `pending audits: ${status.pending_audit_count}`],
     [
       "Convictions",
-      status.conviction_count + pardons.length + probations.length,
+      convictions.length,
       `${pardonNote}lineage epoch ${status.position.epoch}`,
     ],
   ];

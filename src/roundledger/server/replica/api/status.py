@@ -79,6 +79,7 @@ class StatusService:
         )
         online_hosts = presence.online_indexes.intersection(state.active_hosts)
         online_auditors = presence.auditing_indexes.intersection(state.active_auditors)
+        probation_count = sum(map(state.audits.is_on_probation, state.audits.probations))
         return Status(
             position=state.position,
             run_id=state.run_id,
@@ -99,8 +100,8 @@ class StatusService:
             open_dispute_count=len(state.disputes),
             host_count=len(state.active_hosts),
             auditor_count=len(state.active_auditors),
-            conviction_count=len(state.convictions),
-            probation_key_count=sum(map(state.audits.is_on_probation, state.audits.probations)),
+            conviction_count=len(state.convictions) + probation_count,
+            probation_key_count=probation_count,
             advisory_count=len(state.advisories),
             is_run_complete=state.is_run_complete,
             waiting_for=waiting_for,
