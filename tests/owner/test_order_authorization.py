@@ -106,3 +106,20 @@ def test_submit_presents_the_credential_of_the_owner(tmp_path, monkeypatch):
     monkeypatch.setattr("roundledger.owner.orders.submit_signed_orders", record_credential)
     run_json("submit", tmp_path / "run", tmp_path / "order")
     assert credentials == [owner.format_credential()]
+
+
+def test_replicas_take_both_request_forms_of_release_0_3_0(paths):
+    owner = Owner(path := paths[0])
+    first, second = owner.sign_order(Pause()), owner.sign_order(Resume())
+    logged = [Signed(order.body, order.signature) for order in (first, second)]
+
+    def post_request(*fields):
+        request = OrderRequest(*fields)
+        query_cluster(owner.directory, lambda session: session.call_replica(SUBMIT_ORDER, request))
+
+    with start_cluster(path):
+        with pytest.raises(InvalidRequestError, match="authorization"):
+            post_request(Signed(first.body, first.signature + first.authorization[:-1]))
+        post_request(Signed(first.body, first.signature + first.authorization))
+        post_request(logged[1], second.authorization)
+        assert list_orders(path) == logged

@@ -106,7 +106,9 @@ class _SchemaBuilder:
         docstring = getattr(info.cls, "__origin__", info.cls).__doc__
         schema = _omit_none(description=docstring and python_inspect.cleandoc(docstring))
         if self._is_packed and info.array_like:
-            return schema | _build_tuple_schema([{"title": name} | fields[name] for name in fields])
+            items = [{"title": name} | fields[name] for name in fields]
+            min_size = len(items) - sum(not field.required for field in info.fields)
+            return schema | _build_tuple_schema(items) | {"minItems": min_size}
         optional = {field.name for field in info.fields if self._is_packed and not field.required}
         required = [name for name in fields if name not in optional]
         return schema | {"type": "object", "properties": fields, "required": required}

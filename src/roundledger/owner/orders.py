@@ -23,7 +23,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.order_authorization import widen_order
+from roundledger.protocol.order_authorization import normalize_order
 from roundledger.protocol.orders import Action, Order, Pardon, Pause, Reinstate, Resume
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -95,7 +95,7 @@ async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
 async def _send_order(session: Session, order: Signed[Order]) -> _Refusal | None:
     """Return None if the order is applied, and raise if its outcome is unknown."""
     transport = _CountingTransport(session.transport)
-    request = OrderRequest(widen_order(order))
+    request = OrderRequest(normalize_order(order))
     try:
         await session.call(session.replica_names, SUBMIT_ORDER, request, transport=transport)
     except InvalidRequestError as error:

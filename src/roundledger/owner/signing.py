@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec.structs import astuple, fields
+from msgspec.structs import fields
 
 from roundledger.client.invitation import Invitation
 from roundledger.client.state_directory import find_state_home
@@ -34,7 +34,7 @@ from roundledger.protocol.order_authorization import (
     MIN_AUTHORIZED_NUMBER,
     AuthorizedOrder,
     authorize_order,
-    widen_order,
+    normalize_order,
 )
 from roundledger.protocol.orders import (
     Action,
@@ -49,9 +49,7 @@ from roundledger.protocol.orders import (
 )
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
-    SIGNATURE_BYTES,
     KeySeed,
-    Signature,
     Signed,
     SigningKey,
     verify_signature,
@@ -89,19 +87,8 @@ class _InviteCount(Record, frozen=True):
     counters_identity: str = ""
 
 
-class _StoredOrder(Record, frozen=True):
-    body: Order
-    # Release 0.3.0 appended the authorization.
-    signature: Annotated[bytes, msgspec.Meta(max_length=2 * SIGNATURE_BYTES)]
-    authorization: Signature | None = None
-
-    def convert_order(self) -> AuthorizedOrder:
-        signature, suffix = self.signature[:SIGNATURE_BYTES], self.signature[SIGNATURE_BYTES:]
-        return AuthorizedOrder(self.body, signature, self.authorization or suffix or None)
-
-
 class _OrderFile(Record, frozen=True):
-    orders: tuple[_StoredOrder, ...]
+    orders: tuple[AuthorizedOrder, ...]
     # The directory from which the file is submitted may lack these.
     revoked_certificates: tuple[CertificateId, ...] = ()
     fingerprints: tuple[Signed[SealedFingerprints], ...] = ()
@@ -344,7 +331,7 @@ def write_order_file(
     fingerprints: Sequence[Signed[SealedFingerprints]] = (),
     credential: str = "",
 ) -> None:
-    records = tuple(_StoredOrder(*astuple(widen_order(order))) for order in orders)
+    records = tuple(map(normalize_order, orders))
     content = _OrderFile(records, tuple(sorted(revoked)), tuple(fingerprints), credential)
     if len(encode(content)) > MAX_RECORD_FILE_BYTES - 1024:
         raise ConfigurationError(
@@ -367,7 +354,7 @@ def read_order_revocations(path: Path) -> frozenset[CertificateId]:
 
 def read_order_file(path: Path, run: Run) -> tuple[Signed[Order], ...]:
     stored = read_record_file(path, "orders", _OrderFile).orders
-    orders = tuple(item.convert_order() for item in stored)
+    orders = tuple(map(normalize_order, stored))
     for order in orders:
         verify_signature(run.run_id, order, run.manifest.owner_key)
     return orders

@@ -20,7 +20,7 @@ from roundledger.protocol.orders import HandOver
 from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import Signed, Statement
+from roundledger.protocol.signatures import Signature, Signed, Statement
 
 # The deltas of a model up to this size travel with duties, at about one byte per parameter.
 MAX_ATTACHED_PARAMETER_COUNT = 128 * 1024
@@ -125,6 +125,8 @@ class ChallengeRequest(Message, frozen=True):
 
 class OrderRequest(Message, frozen=True):
     order: AuthorizedOrder
+    # An alternative to `order.authorization`.
+    authorization: Signature | None = None
 
 
 ENROLL = Endpoint(

@@ -28,7 +28,7 @@ from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.order_authorization import verify_authorization
+from roundledger.protocol.order_authorization import normalize_order, verify_authorization
 from roundledger.protocol.orders import AddReferee, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
@@ -112,13 +112,14 @@ class WriteService:
             return participation.EnrollReply(reply.position, index)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
-        order = Signed(request.order.body, request.order.signature)
+        authorized = normalize_order(request.order, request.authorization)
+        order = Signed(authorized.body, authorized.signature)
         command = entries.ApplyOrder(order)
 
         async def build_command() -> Command | None:
             if not needs_entry(self._state, order):
                 return None
-            verify_authorization(self._run, request.order)
+            verify_authorization(self._run, authorized)
             check_request(self._state, command, self._cluster.context.node_urls)
             if isinstance(action := order.body.action, AddReferee):
                 try:
