@@ -53,6 +53,13 @@ def test_one_client_or_a_burst_of_round_traffic_lowers_no_rate(samples, is_distu
     assert controller.bytes_per_second >= rate
 
 
+def test_rate_does_not_grow_while_no_connection_moves():
+    controller = RateController()
+    rate = controller.bytes_per_second
+    controller.observe_interval([None] * 8, 10**5, is_limiting=True, is_disturbed=False)
+    assert controller.bytes_per_second == rate
+
+
 def test_clients_that_are_all_slow_get_more_transfers_and_not_a_lower_rate():
     controller, client_rate = RateController(), 60_000
     for _ in range(1200):

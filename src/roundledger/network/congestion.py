@@ -31,9 +31,12 @@ FEEDBACK_INTERVAL_COUNT = 5
 MEAN_INTERVAL_COUNT = 3
 FIRST_DECREASE_FACTOR = 0.85
 REPEATED_DECREASE_FACTOR = 0.7
-# The increase per interval is this share of the distance from the last congested rate, within these
-# bounds. So the rate returns quickly, passes that value slowly, and then grows quickly again.
-DISTANCE_GAIN = 0.2
+# The increase per interval is this share of the distance from the last congested rate, below and
+# above it. So the rate returns quickly, passes that value slowly, and then grows faster again.
+RECOVERY_GAIN = 0.2
+PROBING_GAIN = 0.07
+# During a burst of other traffic, few samples check an increase.
+MAX_DISTURBED_GAIN = 0.02
 MIN_GAIN = 0.008
 MAX_GAIN = 0.15
 TRANSFER_RATE_GAIN = 0.01
@@ -94,15 +97,23 @@ class RateController:
         self._mean_sent_rate = self._mean_congested_fraction = 0.0
 
     def observe_interval(
-        self, samples: Sequence[bool], sent_bytes: int, *, is_limiting: bool, is_disturbed: bool
+        self,
+        results: Sequence[bool | None],
+        sent_bytes: int,
+        *,
+        is_limiting: bool,
+        is_disturbed: bool,
     ) -> None:
-        """`samples` has one `is_congested` per connection. `is_limiting`: a transfer waited.
+        """`results` has one `is_congested` per connection. `is_limiting`: a transfer waited.
 
         `is_disturbed`: a burst of unpaced bytes, in either direction, may have filled the link.
         """
         self.intervals_since_decrease += 1
         self._mean_sent_rate = _update_mean(self._mean_sent_rate, sent_bytes / INTERVAL_SECONDS)
         if self.intervals_since_decrease <= FEEDBACK_INTERVAL_COUNT:
+            return
+        samples = [result for result in results if result is not None]
+        if results and not samples:
             return
         fraction = sum(samples) / len(samples) if samples else 0
         if is_disturbed and (not samples or fraction >= CONGESTED_FRACTION):
@@ -114,7 +125,7 @@ class RateController:
         is_onset = fraction > self._mean_congested_fraction + CONGESTION_ONSET_FRACTION
         self._mean_congested_fraction = _update_mean(self._mean_congested_fraction, fraction)
         if is_limiting and not is_onset:
-            self._increase_rate()
+            self._increase_rate(MAX_DISTURBED_GAIN if is_disturbed else MAX_GAIN)
 
     def _decrease_rate(self, is_limiting: bool) -> None:
         rate = self.bytes_per_second
@@ -123,17 +134,19 @@ class RateController:
         if self.intervals_since_decrease > FEEDBACK_INTERVAL_COUNT + 1:
             self._congested_rate, factor = max(MIN_BYTES_PER_SECOND, rate), FIRST_DECREASE_FACTOR
         else:
-            # Either the rate is far too high, or most clients are slower than their share of it.
             factor = REPEATED_DECREASE_FACTOR
+        if factor * rate < self._congested_rate / 2:
+            # So much less has not helped, so most clients may be slower than their share of it.
             self.transfer_bytes_per_second = max(
                 MIN_TRANSFER_BYTES_PER_SECOND, self.transfer_bytes_per_second / 2
             )
         self.bytes_per_second = max(MIN_BYTES_PER_SECOND, factor * rate)
         self.intervals_since_decrease = 0
 
-    def _increase_rate(self) -> None:
-        distance = abs(math.log(self._congested_rate / self.bytes_per_second))
-        self.bytes_per_second *= 1 + min(MAX_GAIN, max(MIN_GAIN, DISTANCE_GAIN * distance))
+    def _increase_rate(self, max_gain: float) -> None:
+        distance = math.log(self._congested_rate / self.bytes_per_second)
+        gain = max(MIN_GAIN, RECOVERY_GAIN * distance, -PROBING_GAIN * distance)
+        self.bytes_per_second *= 1 + min(max_gain, gain)
         self.transfer_bytes_per_second = min(
             MAX_TRANSFER_BYTES_PER_SECOND, self.transfer_bytes_per_second * (1 + TRANSFER_RATE_GAIN)
         )

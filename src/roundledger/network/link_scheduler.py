@@ -66,8 +66,11 @@ class Flow:
         return statistics
 
     def detect_congestion(self, before: TcpStatistics | None, recent_bytes: int) -> bool | None:
+        """A system without statistics shows no congestion."""
+        if before is None:
+            return False
         after = self.read_statistics()
-        return before and after and is_congested(before, after, self._base_rtt_us, recent_bytes)
+        return after and is_congested(before, after, self._base_rtt_us, recent_bytes)
 
 
 @dataclass
@@ -271,7 +274,7 @@ class LinkScheduler:
         )
         if not self._configured_rate:
             self._controller.observe_interval(
-                [result for result in results if result is not None],
+                list(results),
                 current.sent_bytes,
                 is_limiting=current.has_waited,
                 is_disturbed=any(
