@@ -88,6 +88,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._is_writable = asyncio.Event()
         self._is_writable.set()
         self._outgoing: OrderedDict[int, tuple[FrameKind, deque[memoryview]]] = OrderedDict()
+        self._paced_call_ids: set[int] = set()
+        self._peer_name = ""
         self._incoming: dict[int, _IncomingMessage] = {}
         self._last_send_time = self._last_fragment_time = 0.0
         self._partial_header = b""
@@ -125,21 +127,28 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         kind: FrameKind,
         body: Sequence[Buffer],
         link: LinkScheduler,
-        peer_name: str,
+        priority: Priority,
     ) -> None:
-        """Send a large message at the lowest priority. Others pass between its fragments."""
+        """Send a large message in turns of `link`. Other messages pass between its fragments."""
         if self.close_reason is not None or self._transport.is_closing():
             return
-        flow = Flow(peer_name, self._transport.get_extra_info("socket"))
+        flow = Flow(self._peer_name, self._transport.get_extra_info("socket"))
         rest, rest_bytes = deque(memoryview(part) for part in body), sum(map(len, body))
         self._transport.writelines([FRAME_HEADER.pack(rest_bytes, call_id, FrameKind.ANNOUNCE)])
-        while rest_bytes and self.close_reason is None:
-            byte_count = await link.acquire_bytes(flow, Priority.BULK, rest_bytes)
-            rest_bytes -= byte_count
-            fragment = take_bytes(rest, byte_count)
-            self._write_frame(call_id, FrameKind.FRAGMENT if rest_bytes else kind, *fragment)
-            await self._is_writable.wait()
-        link.refund_credit(flow)
+        self._paced_call_ids.add(call_id)
+        try:
+            while rest_bytes and self.close_reason is None:
+                byte_count = await link.acquire_bytes(flow, priority, rest_bytes)
+                rest_bytes, self._last_send_time = rest_bytes - byte_count, self.loop.time()
+                fragment = take_bytes(rest, byte_count)
+                self._write_frame(call_id, FrameKind.FRAGMENT if rest_bytes else kind, *fragment)
+                await self._is_writable.wait()
+        finally:
+            self._paced_call_ids.remove(call_id)
+            link.refund_credit(flow)
+            if rest_bytes:
+                self._write_frame(call_id, FrameKind.DISCARD, b"")
+        self.handle_sent(call_id)
 
     def discard_message(self, call_id: int) -> None:
         """Stop sending a message, if a part of it is still queued."""
@@ -148,7 +157,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
 
     def get_progress_time(self, call_id: int) -> float:
         """Return when the queue that holds a message of `call_id` last moved, or 0."""
-        if call_id in self._outgoing:
+        if call_id in self._outgoing or call_id in self._paced_call_ids:
             return self._last_send_time
         return self._last_fragment_time if call_id in self._incoming else 0.0
 
@@ -260,7 +269,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         if (message := handshake.receive_message(data)) is not None:
             self._write_frame(0, FrameKind.HANDSHAKE, message)
         else:
-            self._handshake = None
+            self._handshake, self._peer_name = None, handshake.peer_name
             self.handshake_finished.set()
 
     def _write_frame(self, call_id: int, kind: FrameKind, *parts: Buffer) -> None:

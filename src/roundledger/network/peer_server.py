@@ -72,6 +72,7 @@ class PeerServer:
         """Answer a message of an endpoint name, a zero byte, a priority and the encoded request."""
         name = bytes(data[:_MAX_NAME_BYTES]).partition(b"\0")[0]
         is_bulk = data[len(name) + 1 : len(name) + 2] == bytes([Priority.BULK])
+        priority = Priority.BULK if is_bulk else Priority.ROUND
         caller_name = connection.handshake.peer_name
         try:
             kind, body = (
@@ -83,8 +84,10 @@ class PeerServer:
         except RequestError as error:
             reply = error.build_reply(self._service.get_position())
             kind, body = FrameKind.ERROR, encode_buffers(reply)
-        if (body_bytes := sum(map(len, body))) > SMALL_MESSAGE_BYTES and is_bulk:
-            await connection.send_paced_message(call_id, kind, body, self.link, caller_name)
+        if (body_bytes := sum(map(len, body))) > SMALL_MESSAGE_BYTES and self.link.is_paced(
+            priority
+        ):
+            await connection.send_paced_message(call_id, kind, body, self.link, priority)
         else:
             self.link.charge_bytes(body_bytes)
             connection.send_message(call_id, kind, b"", body)

@@ -12,7 +12,12 @@ import aiohappyeyeballs
 
 from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.peer_bulk import MIN_BULK_REQUEST_BYTES, BulkConnection, BulkPool
-from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
+from roundledger.network.peer_connection import (
+    MAX_MESSAGE_BYTES,
+    SMALL_MESSAGE_BYTES,
+    FrameKind,
+    PeerConnection,
+)
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.resolver import resolve_host
 from roundledger.network.settings import PeerSettings
@@ -20,7 +25,7 @@ from roundledger.network.tls import is_loopback, parse_address
 from roundledger.protocol.encoding import Buffer, BulkMessage, decode, encode_buffers
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.replies import ErrorReply, TooLargeError, UnavailableError, build_error
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, call_priority
+from roundledger.protocol.rpc import Endpoint, Priority, ReplyT, RequestT, call_priority
 
 # The least time between two attempts to connect to one peer.
 RECONNECT_INTERVAL_MS = 20
@@ -51,15 +56,26 @@ class _CallerConnection(PeerConnection):
         self._calls: dict[int, _PendingCall] = {}
 
     async def exchange(
-        self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int
+        self,
+        prefix: bytes,
+        body: Sequence[Buffer],
+        timeout_ms: int,
+        link: LinkScheduler | None = None,
     ) -> tuple[int, Buffer]:
+        """With `link`, the request takes turns on it."""
         if self.close_reason is not None:
             raise UnavailableError(f"{self._node_name}: {self.close_reason}")
         call_id = next(self._call_ids)
         timer = self.loop.call_later(timeout_ms / 1000, self._check_timeout, call_id)
         call = self._calls[call_id] = _PendingCall(self.loop.create_future(), timeout_ms, timer)
         try:
-            self.send_message(call_id, FrameKind.REQUEST, prefix, body)
+            if link:
+                message = prefix, *body
+                await self.send_paced_message(
+                    call_id, FrameKind.REQUEST, message, link, Priority.ROUND
+                )
+            else:
+                self.send_message(call_id, FrameKind.REQUEST, prefix, body)
             return await call.answer
         finally:
             call.timer.cancel()
@@ -148,11 +164,16 @@ class PeerTransport:
         body = encode_buffers(request)
         if (body_bytes := sum(map(len, body))) > MAX_MESSAGE_BYTES:
             raise TooLargeError(f"{body_bytes} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
-        self._link.charge_bytes(body_bytes)
-        is_bulk = isinstance(request, BulkMessage) and body_bytes >= MIN_BULK_REQUEST_BYTES
-        exchange = connection.exchange_bulk if is_bulk else connection.exchange
         prefix = b"%b\0%c" % (endpoint.name.encode(), call_priority.get())
-        kind, data = await exchange(prefix, body, timeout_ms)
+        # Large requests of consensus, such as snapshots, are no `BulkMessage`, and never wait.
+        is_relay = isinstance(request, BulkMessage) and body_bytes > SMALL_MESSAGE_BYTES
+        if is_relay and self._link.is_paced(Priority.ROUND):
+            kind, data = await connection.exchange(prefix, body, timeout_ms, self._link)
+        else:
+            self._link.charge_bytes(body_bytes)
+            is_bulk = is_relay and body_bytes >= MIN_BULK_REQUEST_BYTES
+            exchange = connection.exchange_bulk if is_bulk else connection.exchange
+            kind, data = await exchange(prefix, body, timeout_ms)
         try:
             if kind == FrameKind.ERROR:
                 raise build_error(decode(data, ErrorReply))
