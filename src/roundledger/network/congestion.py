@@ -21,6 +21,8 @@ MIN_TRANSFER_BYTES_PER_SECOND = 32 * KIBIBYTE
 MAX_TRANSFER_BYTES_PER_SECOND = 256 * KIBIBYTE
 MAX_QUEUE_DELAY_US = 12_000
 MIN_BACKLOG_PROGRESS_BYTES = 8 * KIBIBYTE
+# More than the pings of a connection whose peer has stopped working.
+MIN_DELIVERY_BYTES = KIBIBYTE
 CONGESTED_FRACTION = 2 / 3
 # The rate stops growing when the congested fraction exceeds its recent mean by this much.
 CONGESTION_ONSET_FRACTION = 1 / 4
@@ -61,6 +63,23 @@ def read_statistics(tcp_socket: socket.socket) -> TcpStatistics | None:
             data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             return TcpStatistics(*_TCP_INFO.unpack(data))
     return None
+
+
+class DeliveryProgress:
+    """Tells whether the peer is still acknowledging bytes that the kernel has taken earlier."""
+
+    def __init__(self) -> None:
+        self._acknowledged_bytes: int | None = None
+
+    def has_advanced(self, tcp_socket: socket.socket) -> bool:
+        """Compare with the latest call that returned True, or with the first one."""
+        if (statistics := read_statistics(tcp_socket)) is None:
+            return False
+        previous_bytes, current_bytes = self._acknowledged_bytes, statistics.acknowledged_bytes
+        if previous_bytes is not None and current_bytes < previous_bytes + MIN_DELIVERY_BYTES:
+            return False
+        self._acknowledged_bytes = current_bytes
+        return previous_bytes is not None
 
 
 def is_congested(

@@ -18,6 +18,7 @@ from functools import partial
 from itertools import islice
 from typing import TypeVar
 
+from roundledger.network.congestion import DeliveryProgress
 from roundledger.network.peer_connection import (
     FRAGMENT_BYTES,
     FRAME_HEADER,
@@ -33,7 +34,7 @@ from roundledger.protocol.encoding import MEBIBYTE, Buffer
 # A smaller request costs the event loop less than the switch to a thread.
 MIN_BULK_REQUEST_BYTES = MEBIBYTE // 2
 MAX_CONNECTIONS_PER_PEER = 4
-# Bytes in the kernel's buffer show no progress, so this many must pass within a call's timeout.
+# Outside Linux, this many bytes must leave the kernel's buffer within a call's timeout.
 _MAX_UNSENT_BYTES = FRAGMENT_BYTES
 _MAX_BUFFERS_PER_SEND = 256
 _MIN_TIMEOUT_SECONDS = 0.001
@@ -42,6 +43,19 @@ _TIMEVAL = struct.Struct("ll")
 _CALL_ID = 1
 
 T = TypeVar("T")
+
+
+class _Deadline:
+    """Starts again while the kernel still delivers a request, as on a full link."""
+
+    def __init__(self, timeout_ms: int) -> None:
+        self.timeout_seconds = timeout_ms / 1000
+        self.time = time.monotonic() + self.timeout_seconds
+        self._progress = DeliveryProgress()
+
+    def observe_socket(self, connection: socket.socket) -> None:
+        if self._progress.has_advanced(connection):
+            self.time = time.monotonic() + self.timeout_seconds
 
 
 class BulkConnection:
@@ -122,14 +136,15 @@ class BulkConnection:
                 send = partial(connection.send, data)
             else:
                 send = partial(connection.sendmsg, list(islice(unsent, _MAX_BUFFERS_PER_SEND)))
-            deadline = time.monotonic() + timeout_ms / 1000
+            deadline = _Deadline(timeout_ms)
             take_bytes(unsent, _run_transfer(connection, socket.SO_SNDTIMEO, deadline, send))
         self._last_send_time = time.monotonic()
 
     def _receive_message(self, connection: socket.socket, timeout_ms: int) -> tuple[int, bytes]:
         """Return the next message, which must be small. Pings do not count as progress."""
-        deadline = time.monotonic() + timeout_ms / 1000
+        deadline = _Deadline(timeout_ms)
         while True:
+            deadline.observe_socket(connection)
             header = self._receive_bytes(connection, FRAME_HEADER.size, deadline)
             size, _, kind = FRAME_HEADER.unpack(header)
             if size > SMALL_MESSAGE_BYTES:
@@ -138,7 +153,7 @@ class BulkConnection:
                 return kind, self._receive_bytes(connection, size, deadline)
             self._send_buffers(connection, [header], timeout_ms)
 
-    def _receive_bytes(self, connection: socket.socket, size: int, deadline: float) -> bytes:
+    def _receive_bytes(self, connection: socket.socket, size: int, deadline: _Deadline) -> bytes:
         receive = partial(connection.recv, SMALL_MESSAGE_BYTES)
         while len(self._unparsed) < size:
             if not (part := _run_transfer(connection, socket.SO_RCVTIMEO, deadline, receive)):
@@ -149,21 +164,24 @@ class BulkConnection:
 
 
 def _run_transfer(
-    connection: socket.socket, timeout_option: int, deadline: float, transfer: Callable[[], T]
+    connection: socket.socket, timeout_option: int, deadline: _Deadline, transfer: Callable[[], T]
 ) -> T:
     """A pause of this process interrupts `transfer`, which `ssl` reports like a timeout.
 
-    The last attempt starts after `deadline`, so bytes that arrived during a pause still count.
+    The last attempt starts after the deadline, so bytes that arrived during a pause still count.
     """
     while True:
-        remaining_seconds = deadline - time.monotonic()
-        microseconds = int(1e6 * max(remaining_seconds, _MIN_TIMEOUT_SECONDS))
-        timeout = _TIMEVAL.pack(*divmod(microseconds, 10**6))
+        remaining_seconds = deadline.time - time.monotonic()
+        wait_seconds = min(
+            deadline.timeout_seconds / 2, max(remaining_seconds, _MIN_TIMEOUT_SECONDS)
+        )
+        timeout = _TIMEVAL.pack(*divmod(max(1, int(1e6 * wait_seconds)), 10**6))
         connection.setsockopt(socket.SOL_SOCKET, timeout_option, timeout)
         try:
             return transfer()
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            if remaining_seconds <= 0:
+            deadline.observe_socket(connection)
+            if remaining_seconds <= 0 and deadline.time <= time.monotonic():
                 raise TimeoutError("timed out") from None
 
 

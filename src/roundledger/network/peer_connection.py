@@ -14,6 +14,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
+from roundledger.network.congestion import DeliveryProgress, read_statistics
 from roundledger.network.http_stream import allocate_buffer, receive_buffer
 from roundledger.network.link_scheduler import Flow, LinkScheduler
 from roundledger.network.peer_handshake import Handshake
@@ -28,6 +29,8 @@ SMALL_MESSAGE_BYTES = 16 * 1024
 FRAGMENT_BYTES = 256 * 1024
 MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
+# Longer than two retransmission timeouts.
+ARRIVAL_TIMEOUT_SECONDS = 1
 _PINGS_PER_SILENCE_TIMEOUT = 8
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
@@ -91,7 +94,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._paced_call_ids: set[int] = set()
         self._peer_name = ""
         self._incoming: dict[int, _IncomingMessage] = {}
-        self._last_send_time = self._last_fragment_time = 0.0
+        self._last_send_time = self._last_fragment_time = self._last_delivery_time = 0.0
+        self._delivery = DeliveryProgress()
         self._partial_header = b""
         self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
 
@@ -160,6 +164,17 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         if call_id in self._outgoing or call_id in self._paced_call_ids:
             return self._last_send_time
         return self._last_fragment_time if call_id in self._incoming else 0.0
+
+    def get_delivery_time(self) -> float:
+        """Return when the kernel was last seen working off a backlog, or 0."""
+        return self._last_delivery_time
+
+    def is_receiving(self) -> bool:
+        """Return whether a large message is incomplete, and has lately advanced."""
+        return (
+            bool(self._incoming)
+            and self.loop.time() < self._last_fragment_time + ARRIVAL_TIMEOUT_SECONDS
+        )
 
     def close(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
@@ -303,6 +318,13 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         interval_seconds = self._settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT
         self._tick_timer = self.loop.call_later(interval_seconds, self._check_silence)
 
+    def _observe_delivery(self) -> None:
+        """On a full link, a fragment can take longer than a call's timeout to leave the kernel."""
+        tcp_socket = self._transport.get_extra_info("socket")
+        statistics = read_statistics(tcp_socket)
+        if statistics and statistics.unsent_bytes and self._delivery.has_advanced(tcp_socket):
+            self._last_send_time = self._last_delivery_time = self.loop.time()
+
     def _check_silence(self) -> None:
         # Counting ticks instead of time keeps a pause of this process from closing connections.
         self._silent_tick_count += 1
@@ -311,4 +333,5 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             return
         if self._handshake is None:
             self._write_frame(0, FrameKind.PING, b"")
+        self._observe_delivery()
         self._schedule_tick()

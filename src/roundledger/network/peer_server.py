@@ -53,6 +53,9 @@ class PeerServer:
             for task in self._tasks:
                 task.cancel()
 
+    def is_receiving(self) -> bool:
+        return any(connection.is_receiving() for connection in self.connections)
+
     def disconnect_peer(self, node_name: str) -> None:
         for connection in list(self.connections):
             if connection.handshake.peer_name == node_name:

@@ -29,6 +29,7 @@ from roundledger.protocol.rpc import Endpoint, Priority, ReplyT, RequestT, call_
 
 # The least time between two attempts to connect to one peer.
 RECONNECT_INTERVAL_MS = 20
+MAX_DRAIN_SECONDS = 20
 # RFC 8305: the head start of one address of a host name before the next is tried as well.
 _CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 
@@ -110,7 +111,10 @@ class _CallerConnection(PeerConnection):
 
     def _check_timeout(self, call_id: int) -> None:
         call = self._calls[call_id]
-        deadline = max(call.sent_time, self.get_progress_time(call_id)) + call.timeout_ms / 1000
+        # The end of a large request may still be in the kernel, behind a bounded backlog.
+        drain_end_time = call.sent_time and call.sent_time + MAX_DRAIN_SECONDS
+        sent_time = max(call.sent_time, min(self.get_delivery_time(), drain_end_time))
+        deadline = max(sent_time, self.get_progress_time(call_id)) + call.timeout_ms / 1000
         if deadline > self.loop.time():
             call.timer = self.loop.call_at(deadline, self._check_timeout, call_id)
         else:

@@ -56,6 +56,8 @@ class NodeContext:
     parent_closing: Signed[ClosingStatement] | None = None
     # Given a URL of another run and its owner's key, opens a transport whose node name is the URL.
     connect_url: UrlConnector = _refuse_url
+    # Whether a large request of a peer, such as a relay, is on its way in.
+    is_receiving: Callable[[], bool] = lambda: False
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4

@@ -228,6 +228,7 @@ async def _serve_node(
     urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
     context = NodeContext(
         *(run, config.index, urls, transport, disk, SystemRandom()),
+        is_receiving=lambda: peer_server.is_receiving(),
         file_system_id=file_system_id,
         core_count=runtime.count_usable_cores(),
         node_disk=FileDisk(directory.path),

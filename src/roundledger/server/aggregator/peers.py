@@ -34,6 +34,7 @@ SUSPICION_MS = 30_000
 class PeerGroup:
     def __init__(self, context: NodeContext, stripe_index: int, timeout_ms: int) -> None:
         self._transport = context.transport
+        self.is_receiving = context.is_receiving
         self._stripe_index = stripe_index
         self._timeout_ms = timeout_ms
         self._health = NodeHealth(SUSPICION_MS)

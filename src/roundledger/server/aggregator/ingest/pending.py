@@ -54,6 +54,8 @@ class PendingUpdate:
     stage: Stage = Stage.UNCONFIRMED
     # When this node first began to write it to the group.
     write_start_ms: float = math.inf
+    # The member that last relayed its payload to this node.
+    source_name: str = ""
     # Identifies the leadership to which the header was last reported.
     report_key: object = None
     changes: ChangeNotifier = field(default_factory=ChangeNotifier)

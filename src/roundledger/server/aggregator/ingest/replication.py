@@ -4,12 +4,15 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import chain, compress, zip_longest
 from typing import NoReturn
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.planning.intervals import compute_remaining_ms
 from roundledger.protocol.contributions import Header
-from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
+from roundledger.protocol.replies import RequestError
+from roundledger.protocol.rpc import caller_node_name
+from roundledger.server.aggregator.endpoints import RELAY_UPDATES, RelayReply, RelayRequest
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.pending import PendingUpdate, PendingUpdates, Stage
 from roundledger.server.aggregator.ingest.relay import Relay, RelayedUpdate
@@ -37,6 +40,7 @@ class Replicator:
         backlog: WriteBacklog,
     ) -> None:
         self._store = store
+        self._peers = peers
         self._pending = pending
         self._reportable = reportable
         self._backlog = backlog
@@ -64,7 +68,7 @@ class Replicator:
         await pending.wait_while_in(Stage.REPLICATING)
 
     async def handle_relay(self, request: RelayRequest) -> RelayReply:
-        store, headers = self._store, request.headers
+        store, headers, source_name = self._store, request.headers, caller_node_name.get()
         entries = [self._pending.register(header, request.log_index) for header in headers]
         rows = zip(entries, headers, request.proofs, request.payloads, strict=True)
         updates = [
@@ -78,9 +82,13 @@ class Replicator:
             await store.store_updates(verified)
         else:
             store.changes.notify()  # The new entries have yet to be judged.
-        return RelayReply(
-            tuple(bool(entry and self._is_stored(entry.header.body)) for entry in entries)
-        )
+        is_stored = tuple(bool(entry and self._is_stored(entry.header.body)) for entry in entries)
+        if any(request.payloads):
+            for entry in filter(None, compress(entries, request.payloads)):
+                entry.source_name = source_name
+            return RelayReply(is_stored)
+        stages = (entry.stage if entry else None for entry in entries)
+        return RelayReply(is_stored, tuple(stage is Stage.REPLICATING for stage in stages))
 
     async def run_adoption(self) -> NoReturn:
         """Complete the writes whose receiver may have died between acknowledging and reporting."""
@@ -116,6 +124,7 @@ class Replicator:
         entries = list(filter(self._pending.confirm_signature, filter(needs_adoption, candidates)))
         for is_answered in list(map(self._start_query, entries)):
             await is_answered.wait()
+        entries = await self._select_orphans(list(filter(needs_adoption, entries)))
         for pending in filter(needs_adoption, entries):
             header = pending.header.body
             number, digests = header.slot.round_number, [header.update_digest]
@@ -125,6 +134,28 @@ class Replicator:
                 self._start_write(pending, stored)
         for pending in entries:
             await pending.wait_while_in(Stage.REPLICATING)
+
+    async def _select_orphans(self, entries: list[PendingUpdate]) -> list[PendingUpdate]:
+        """Omit those that their source is still writing. Another copy would only slow it down."""
+
+        async def ask_source(name: str) -> list[PendingUpdate]:
+            own = [entry for entry in entries if entry.source_name == name]
+            if name not in self._peers.peer_names:
+                return own
+            nothing, headers = (None,) * len(own), tuple(entry.header for entry in own)
+            log_index = min(entry.log_index for entry in own)
+            request = RelayRequest(self._store.stripe.index, log_index, headers, nothing, nothing)
+            with suppress(RequestError):
+                flags = (await self._peers.call(name, RELAY_UPDATES, request)).is_replicating
+                return [
+                    entry
+                    for entry, is_replicating in zip_longest(own, flags[: len(own)])
+                    if not is_replicating
+                ]
+            return own
+
+        names = dict.fromkeys(entry.source_name for entry in entries)
+        return list(chain.from_iterable(await run_concurrently(map(ask_source, names))))
 
     def _needs_write(self, header: Header) -> bool:
         state = self._store.ledger.state

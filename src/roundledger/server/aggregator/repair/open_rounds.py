@@ -21,6 +21,7 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedul
 # An update is accepted once a majority has it, so its relay to this member may still be in flight.
 # Repair therefore waits until a round has received nothing for this long.
 RELAY_GRACE_MS = 100
+ARRIVAL_CHECK_MS = 1_000
 
 # Takes a round and the log index up to which it is repaired.
 _Repair = Callable[[Round, int], Awaitable[None]]
@@ -95,6 +96,11 @@ class OpenRoundRepairer:
         grown_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
         # Fetching what a slow disk has yet to write would store it twice.
         growing_rounds = grown_rounds.keys() | store.rounds.unwritten_counts.keys()
+        newest = ledger.state.rounds.get(ledger.state.last_opened_round)
+        if newest and self._peers.is_receiving() and not store.holds_updates(newest):
+            # On a full link, a relay takes longer than the grace. If it breaks, nothing is stored.
+            growing_rounds |= {newest.round_number}
+            asyncio.get_running_loop().call_later(ARRIVAL_CHECK_MS / 1000, store.changes.notify)
         failures, fetched_count = [], self._restorer.fetched_count
         for round_ in reversed(list(ledger.state.rounds.values())):
             is_derived = round_.round_number <= self._deriver.get_derived_round()
