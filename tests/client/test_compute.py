@@ -240,7 +240,8 @@ def test_pause_of_the_process_is_not_multiplied_into_idle_time(
     assert loop.time() == pytest.approx(expected_seconds)
 
 
-def test_fused_steps_count_as_one_uninterruptible_step():
+def test_fused_steps_count_as_one_uninterruptible_step(monkeypatch):
+    monkeypatch.setattr("roundledger.training.decoder.program.DecoderProgram.MAX_FUSED_STEPS", 8)
     program = load_program(build_decoder_recipe())
     weights, engine = build_initial_weights(program), ComputeEngine()
     engine.pace = lambda job: program.step_count

@@ -60,6 +60,8 @@ def get_dimensions(settings: Settings) -> Dimensions:
 class DecoderProgram(Program):
     """Runs `local_steps` steps of normalized SGD on windows of the host's shard of the text."""
 
+    # Longer calls are no faster, and keep a host in a stale slot. See journal/hints.md.
+    MAX_FUSED_STEPS = 1
     SETTINGS: ClassVar[Mapping[str, Setting]] = {
         "local_steps": Setting(4, 1, 256, "SGD steps per contribution"),
         "batch_size": Setting(4, 1, 32, "Windows of text per step"),
