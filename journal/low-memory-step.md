@@ -25,6 +25,8 @@ Peak live tensors in GiB, counted by running the GPU's functions on tensors with
 The head is sliced by tokens for the logits and the input's gradient, and by vocabulary for the weights' gradient. Recomputing alone gains little at
 4,096 tokens, but that is the difference between fitting a 24 GB card and sending 20 GB over PCIe per step.
 
+With the CPU's functions, the last variant gave the earlier digests for two steps of 1.2B at 4,096 tokens, and every variant did at 135M and 128 tokens.
+
 ## Choices
 
 - **One stream.** A prototype overlapped uploads, Adam and downloads on three streams, which could halve the transfer time. No GPU was available to test

@@ -5,7 +5,7 @@ its cache of weights had a fixed default of 1 GiB. Nothing compared a run with t
 short main memory in the kernel's killer, after the download.
 
 A program now states its needs (`fit_memory`), and the client divides the limit. It uses the machine's or the cgroup's total and not the
-momentarily free memory, which would refuse a machine because of a browser that the kernel can swap out.
+momentarily free memory, which would refuse a machine because of a browser that the kernel can swap out. The same run then peaked at 375 MiB.
 
 ## Suspended executions
 
