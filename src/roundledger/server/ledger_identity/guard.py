@@ -32,7 +32,7 @@ from roundledger.storage.disk import StorageError
 # A follower that finds no ledger with its anchor polls every replica in turn, well within this.
 ANCHOR_LIFETIME_MS = 5_000
 REPORT_INTERVAL_MS = 500
-# A proposal waits this long for the aggregators to present their anchors.
+# For this long after the replica first serves, proposals wait for the aggregators' anchors.
 ANCHOR_TIMEOUT_MS = 2_000
 MARKER_RETRY_DELAY_MS = 5_000
 
@@ -182,9 +182,15 @@ class ForkGuard:
         return is_verified
 
     async def wait_until_verified(self) -> None:
-        await self._polls.wait_until(
-            lambda: self.is_verified() or self.describe_fork(), ANCHOR_TIMEOUT_MS
-        )
+        """Only the first requests wait. A client would hedge later ones to every replica, and a
+        power cut would then leave it without a node to try until their stall timeout.
+        """
+        if self.is_verified():
+            return
+        if (wait_ms := (self._deadline_ms or 0) - get_monotonic_ms()) > 0:
+            await self._polls.wait_until(
+                lambda: self.is_verified() or self.describe_fork(), wait_ms + 1
+            )
         self.require_activity(Activity.READ)
         if not self.is_verified():
             raise UnavailableError(
