@@ -20,9 +20,9 @@ def build_state(host_count, round_ms, seal_when_complete=False):
     [
         (build_state(600, 5_000), 25, 250),
         (build_state(6_000, 5_000), 250, 500),
-        (build_state(6_000, 1_000), 50, 250),
+        (build_state(6_000, 1_000), 50, 500),
         (build_state(60_000, 90_000), 500, 1_000),
-        (build_state(6_000, 5_000, seal_when_complete=True), 0, 250),
+        (build_state(6_000, 5_000, seal_when_complete=True), 0, 500),
     ],
 )
 def test_intervals_grow_with_the_fleet(state, expected_batching_ms, expected_timeout_ms):

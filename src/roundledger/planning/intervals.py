@@ -25,8 +25,13 @@ def scale_timeout_ms(manifest: Manifest, timeout_ms: int) -> int:
     """Lengthen a timeout or an interval, up to fourfold, for a large cluster or fleet.
 
     There, a busy leader pauses for longer, and a needless election costs more than a late one.
+    Its pauses follow the number of hosts, also where short rounds allow no batching.
     """
-    batching_ms = _compute_batching_ms(manifest, manifest.policy, manifest.policy.start_host_count)
+    host_count = manifest.policy.start_host_count
+    batching_ms = max(
+        _compute_batching_ms(manifest, manifest.policy, host_count),
+        min(MAX_BATCHING_MS, host_count // HOSTS_PER_BATCHING_MS),
+    )
     return max(timeout_ms, timeout_ms * batching_ms // MAX_UNSCALED_BATCHING_MS)
 
 
