@@ -93,7 +93,7 @@ class Leader:
         self._has_input = asyncio.Event()
         self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
         self._renewer = BeaconRenewer(cluster, applier, beacons)
-        applier.entry_listeners.append(self._observe_entry)
+        applier.entry_listeners += self._observe_entry, self._reveals.observe_entry
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -262,11 +262,14 @@ class Leader:
             await wait_for_event(self._has_input, CLOCK_INTERVAL_MS)
             return
         if is_revision_due:
-            planned: Sequence[Command] = [ActivateRevision(LATEST_REVISION)]
+            commands: Sequence[Command] = [ActivateRevision(LATEST_REVISION)]
+        elif reveal := self._reveals.take_confirmed_reveal(planner.clock.time_ms):
+            commands = [reveal]
         else:
             planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
+            commands = self._reveals.withhold_reveals(planned, planner.clock.time_ms)
         planner.finality_blocker = self._renewer.blocker or planner.finality_blocker
-        if commands := self._reveals.filter_commands(planned, planner.clock.time_ms):
+        if commands:
             try:
                 await self._commit_plan(planner, commands)
             except VerificationError:

@@ -10,15 +10,14 @@ from contextlib import suppress
 from typing import NoReturn
 
 from roundledger.ledger.audits.dealer import compute_beacon_value
-from roundledger.ledger.state import LedgerState, decode_state
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits import version1, version2
 from roundledger.protocol.beacon import BeaconChain
-from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Command, RevealBeacon
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
-from roundledger.server.replica.state.snapshots import StoredSnapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 
 # Replicas skip some captures, so a request for a state check is repeated after this long.
@@ -42,23 +41,29 @@ class RevealGate:
         # The ledger time of the latest plan whose reveal was withheld.
         self._request_time_ms = 0
         self._has_request = asyncio.Event()
+        # By the log index of each state that was hashed during a request: what it asked for.
+        self._hashed_reveals: dict[int, RevealBeacon | None] = {}
         self._approved: RevealBeacon | None = None
 
-    def filter_commands(self, commands: Sequence[Command], time_ms: int) -> list[Command]:
-        """Return `commands` without any unconfirmed reveal. An idle plan gets the confirmed one."""
-        if self._approved and self._approved != self._find_due_reveal(self._state, time_ms):
-            self._approved = None
-        if self._approved and not commands:
-            return [self._approved]
-        allowed = [
-            command
-            for command in commands
-            if not isinstance(command, RevealBeacon) or command == self._approved
-        ]
+    def take_confirmed_reveal(self, time_ms: int) -> RevealBeacon | None:
+        """Return a confirmed reveal that is still due. The caller logs it as a plan of its own."""
+        approved, self._approved = self._approved, None
+        return approved if approved and approved == self._find_due_reveal(time_ms) else None
+
+    def withhold_reveals(self, commands: Sequence[Command], time_ms: int) -> list[Command]:
+        """Return the other commands, and have a withheld reveal confirmed."""
+        allowed: list[Command] = [item for item in commands if not isinstance(item, RevealBeacon)]
         if len(allowed) < len(commands):
             self._request_time_ms = time_ms
             self._has_request.set()
         return allowed
+
+    def observe_entry(self, _: Outcome) -> None:
+        """The checker has just hashed this very state, so its confirmation covers the answer."""
+        capture, log_index = self._checker.latest, self._state.log_index
+        if self._has_request.is_set() and capture and capture.check.log_index == log_index:
+            # An empty entry carries no time, so the state's own time may be too early.
+            self._hashed_reveals[log_index] = self._find_due_reveal(self._request_time_ms)
 
     async def run(self) -> NoReturn:
         while True:
@@ -66,23 +71,22 @@ class RevealGate:
             with suppress(UnavailableError):
                 await self._confirm_reveal()
             self._has_request.clear()
+            self._hashed_reveals.clear()
 
     async def _confirm_reveal(self) -> None:
         """The checker stops this replica if its state differs. A timeout confirms nothing."""
         checker = self._checker
-        log_index = self._log.propose([b""], self._log.term)
         # Any later confirmation serves too, so slow commits only delay the reveal.
-        while not await checker.changes.wait_until(
-            lambda: checker.confirmed_index >= log_index, CHECK_TIMEOUT_MS
-        ):
+        while checker.confirmed_index not in self._hashed_reveals:
             self._log.propose([b""], self._log.term)
-        stored = decode(checker.get_confirmed_payload(), StoredSnapshot)
-        confirmed = decode_state(stored.encoded_state)
-        # An empty entry carries no time, so the confirmed state's own time may be too early.
-        self._approved = self._find_due_reveal(confirmed, self._request_time_ms)
+            await checker.changes.wait_until(
+                lambda: checker.confirmed_index in self._hashed_reveals, CHECK_TIMEOUT_MS
+            )
+        self._approved = self._hashed_reveals[checker.confirmed_index]
         self._wake_leader()
 
-    def _find_due_reveal(self, state: LedgerState, time_ms: int) -> RevealBeacon | None:
+    def _find_due_reveal(self, time_ms: int) -> RevealBeacon | None:
+        state = self._state
         planning = version2 if state.rules.draws_at_acceptance else version1
         if planning.needs_beacon(state, time_ms):
             with suppress(ConfigurationError):  # The planner reports a missing chain.
