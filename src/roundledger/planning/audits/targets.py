@@ -51,15 +51,22 @@ class _LatestWork:
         }
 
 
-def _select_uncovered(state: LedgerState, round_: Round) -> Iterator[Contribution]:
+def _select_uncovered(
+    state: LedgerState, round_: Round, scans_passes: bool
+) -> Iterator[Contribution]:
     """The scan of all passes is costly, so it runs only where nothing else lacks coverage."""
-    if round_ is state.oldest_round and not any(iterate_uncovered(state, round_)):
+    if scans_passes and round_ is state.oldest_round and not any(iterate_uncovered(state, round_)):
         return iterate_lacking_coverage(state, round_)
     return iterate_uncovered(state, round_)
 
 
-def iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Contribution]:
-    """Serve the oldest round first, and audit each executor's newest work, which covers most."""
+def iterate_coverage_targets(
+    state: LedgerState, time_ms: int, *, scans_passes: bool = True
+) -> Iterator[Contribution]:
+    """Serve the oldest round first, and audit each executor's newest work, which covers most.
+
+    Unless `scans_passes`, omit the work whose covering pass a rollback has dropped.
+    """
     drawn_rounds = [round_ for round_ in state.rounds.values() if round_.audits.is_sample_drawn]
     # By coverage key: the covered index that it reaches once the pending audits pass.
     pending_coverage: Counter[tuple[int, bool]] = Counter()
@@ -88,6 +95,6 @@ def iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Contr
         yield from map(add_target, filter(needs_audit, list_unaudited_surplus(round_)))
         if not is_coverage_due(state, round_, time_ms):
             continue
-        for uncovered in filter(needs_audit, _select_uncovered(state, round_)):
+        for uncovered in filter(needs_audit, _select_uncovered(state, round_, scans_passes)):
             if pending_coverage[_get_coverage_key(uncovered)] <= uncovered.accept_index:
                 yield add_target(latest_work.find_target(uncovered))

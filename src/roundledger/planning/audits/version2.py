@@ -68,6 +68,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         self._last_draw_ms = state.time_ms
         # The log index of the latest draw of blocks. Some hosts' blocks end at every seal.
         self._block_draw_index = 0
+        self._lacks_standing_passes = False
         # By seal index: the round's unselected hosts, in a secret order.
         self._best_effort_hosts: dict[int, list[int]] = {}
 
@@ -101,6 +102,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
         """The draws come first, because the other entries would invalidate them."""
         state, pool = self._state, self._state.audits.pool
+        blocker = _find_oldest_blocker(state, time_ms)
+        # A dropped covering pass is rare, and shows as this blocker.
+        self._lacks_standing_passes = blocker is not None and blocker.code == "passes"
         if draws := self._plan_draws(time_ms):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
@@ -109,7 +113,6 @@ class AcceptanceDrawPlanner(AuditPlanner):
             yield StartProbation(ProbationTarget(participant_index=index))
         if equivocation := find_overdue_suspicion(state, time_ms):
             yield equivocation
-        blocker = _find_oldest_blocker(state, time_ms)
         if _is_reveal_blocker(blocker):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
         elif blocker and blocker.code == "dispute":
@@ -221,7 +224,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
             # Auditors that lapsed, or left without an entry, have no capacity. Only a required
             # audit leads to their replacement by the referee.
             max_count = int(not required_count)
-        targets = islice(iterate_coverage_targets(state, time_ms), max(0, max_count))
+        targets = iterate_coverage_targets(state, time_ms, scans_passes=self._lacks_standing_passes)
+        targets = islice(targets, max(0, max_count))
         additions = [(contribution, AuditReason.COVERAGE) for contribution in targets]
         # During re-derivation, auditors' cores are better spent on substituting.
         if state.head_round + 1 >= state.last_opened_round:
