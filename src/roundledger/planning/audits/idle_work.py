@@ -50,6 +50,12 @@ class _Unanswered:
     duplicate_count: int = 0
 
 
+def _drop_leading(indexes: list[ParticipantIndex], taken: Set[ParticipantIndex]) -> None:
+    """Remove those of `taken` from the part of `indexes` that one contribution tries."""
+    while not taken.isdisjoint(leading := indexes[:MAX_TRIAL_COUNT]):
+        indexes[:MAX_TRIAL_COUNT] = [index for index in leading if index not in taken]
+
+
 class IdleWork:
     def __init__(
         self,
@@ -110,6 +116,8 @@ class IdleWork:
         ]
         max_count = 1 + MAX_AUDITS_PER_SECOND * elapsed_ms // 1000
         draws = list(islice(self._iterate_duplicates(time_ms, available), max_count))
+        taken = {draw.auditor_indexes[0] for draw in draws}
+        available = [index for index in available if index not in taken]
         # During a re-derivation, idle hosts are needed as substitutes.
         if state.head_round + 1 >= state.last_opened_round:
             draws += islice(self._iterate_spares(available), max_count - len(draws))
@@ -194,8 +202,9 @@ class IdleWork:
             answer_ms = answer_times_ms.get(key, overdue_answer_ms)
             return answer_ms - max(time_ms + delay_ms, harmless_ms)
 
-        # By round number. These hosts can start such an audit at once.
+        # By round number. These hosts can start such an audit at once, unless they are taken.
         candidates: dict[int, list[ParticipantIndex]] = {}
+        taken: set[ParticipantIndex] = set()
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
         assigned_ids = (key for key in self._unanswered if state.audits.get_audit(key).assignments)
         ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in assigned_ids)
@@ -205,16 +214,15 @@ class IdleWork:
             round_ = state.rounds[number := header.slot.round_number]
             if number not in candidates:
                 candidates[number] = [index for index in fast if not self._has_slot(index, round_)]
-            if not (indexes := candidates[number]) or item.duplicate_count == MAX_DUPLICATE_COUNT:
+            _drop_leading(indexes := candidates[number], taken)
+            if not indexes or item.duplicate_count == MAX_DUPLICATE_COUNT:
                 continue
             min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices[indexes[0]].duty)
             gain_ms = compute_gain_ms(key, indexes[0])
             if gain_ms < min_gain * round_ms or not state.find_contribution(header):
                 continue
             if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
-                for others in (available, fast, *candidates.values()):
-                    if draw.auditor_indexes[0] in others:
-                        others.remove(draw.auditor_indexes[0])
+                taken.update(draw.auditor_indexes)
                 item.duplicate_count += 1
                 yield draw
 
