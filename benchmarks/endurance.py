@@ -16,13 +16,11 @@ import tempfile
 import time
 from pathlib import Path
 from typing import Any
-from urllib.request import ProxyHandler, build_opener
 
 import psutil
 import uvloop
-from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.reporting import create_parser, print_progress, print_result
+from benchmarks.reporting import create_parser, fetch_metric, print_progress, print_result
 from roundledger.client.context import ParticipantSettings
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.cluster import NODE_MODULE
@@ -185,12 +183,6 @@ class EnduranceRun:
             "import_seconds": round(statistics.median(import_seconds), 3),
             "load_average": round(os.getloadavg()[0], 1),
         }
-
-
-def fetch_metric(metrics_url: str, name: str) -> float:
-    with build_opener(ProxyHandler({})).open(metrics_url) as response:
-        families = text_string_to_metric_families(response.read().decode())
-    return next(family.samples[0].value for family in families if family.name == name)
 
 
 async def measure_import_seconds() -> float:

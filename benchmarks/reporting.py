@@ -6,6 +6,9 @@ import statistics
 import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
+from urllib.request import ProxyHandler, build_opener
+
+from prometheus_client.parser import text_string_to_metric_families
 
 from roundledger.network.runtime import count_usable_cores
 
@@ -56,3 +59,9 @@ def _format_value(value: object) -> str:
             return "[" + ", ".join(map(_format_value, value)) + "]"
         case _:
             return str(value)
+
+
+def fetch_metric(metrics_url: str, name: str) -> float:
+    with build_opener(ProxyHandler({})).open(metrics_url) as response:
+        families = text_string_to_metric_families(response.read().decode())
+    return next(family.samples[0].value for family in families if family.name == name)

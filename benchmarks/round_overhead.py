@@ -17,7 +17,7 @@ import psutil
 import uvloop
 
 from benchmarks.audited_run import BEACON_LENGTH, check_head_checkpoint, start_audited_run
-from benchmarks.reporting import create_parser, print_progress, print_result
+from benchmarks.reporting import create_parser, fetch_metric, print_progress, print_result
 from roundledger.client.events import RequestFailed, WeightsLoaded
 from roundledger.harness.fleet_messages import FleetEvent
 from roundledger.ledger.state import LedgerState
@@ -54,6 +54,8 @@ class RoundRecorder:
         self.max_non_final_rounds = 0
         self.peak_server_bytes = 0
         self.failed_request_count = 0
+        # By name: the highest value of any replica at the end.
+        self.replica_metrics: dict[str, float] = {}
         self._host_count = host_count
         self._loaded_counts: Counter[int] = Counter()
 
@@ -131,6 +133,11 @@ async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, Ledger
         observer.listeners.append(partial(recorder.record_entry, observer.state))
         state = await observer.wait_for_state(lambda state: state.is_run_complete)
         recorder.record_peak_memory()
+        node_urls = local_run.cluster.node_urls
+        urls = [f"{node_urls[name]}/metrics" for name in NodeRole.REPLICA.select_names(node_urls)]
+        for name in () if options.tls else ("replica_term", "longest_stall_seconds"):
+            values = [fetch_metric(url, f"roundledger_{name}") for url in urls]
+            recorder.replica_metrics[name] = round(max(values), 3)
     return recorder, state
 
 
@@ -167,6 +174,7 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
             for name, command in (("first_accept", Accept), ("seal", Seal), ("commit", Commit))
         },
         "failed_requests": recorder.failed_request_count,
+        **recorder.replica_metrics,
         "mean_round_seconds": round(statistics.mean(durations), 4),
         "median_round_seconds": round(statistics.median(durations), 4),
         # The nearest rank, which is the worst round below 100 rounds.

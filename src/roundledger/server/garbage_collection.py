@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import random
 import time
 from typing import NoReturn
 
@@ -13,7 +14,9 @@ async def collect_garbage_periodically() -> NoReturn:
     """The thresholds count objects, not bytes, so a cycle could keep a large buffer for days."""
     cpu_seconds = 0.0
     while True:
-        await asyncio.sleep(max(MIN_INTERVAL_SECONDS, cpu_seconds / MAX_TIME_FRACTION))
+        interval_seconds = max(MIN_INTERVAL_SECONDS, cpu_seconds / MAX_TIME_FRACTION)
+        # Nodes that started together would otherwise all pause at once.
+        await asyncio.sleep(interval_seconds * random.uniform(0.5, 1.5))
         start_seconds = time.thread_time()
         gc.collect()
         cpu_seconds = time.thread_time() - start_seconds

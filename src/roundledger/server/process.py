@@ -47,6 +47,7 @@ from roundledger.server.health.self_checks import SelfChecks
 from roundledger.server.membership import Membership, omit_referees
 from roundledger.server.node import Node, NodeContext, RestartRequestedError
 from roundledger.server.roles import build_node
+from roundledger.server.stalls import StallMeter
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
 from roundledger.server.watchdog import watch_event_loop
 from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
@@ -189,7 +190,12 @@ def _find_active_key(node: Node, participant_index: ParticipantIndex) -> PublicK
 
 
 def _build_http_server(
-    node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks, link: LinkScheduler
+    node: Node,
+    context: NodeContext,
+    config: NodeConfig,
+    checks: SelfChecks,
+    link: LinkScheduler,
+    stalls: StallMeter,
 ) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
     find_key = partial(_find_active_key, node)
@@ -199,6 +205,7 @@ def _build_http_server(
         context.problems,
         lambda: {"node_ready": checks.is_ready()},
         collect_log_metrics,
+        stalls.collect_metrics,
         node.collect_metrics,
         server.collect_metrics,
     )
@@ -238,7 +245,8 @@ async def _serve_node(
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     bind_host_match(node, directory, config)
-    http_server = _build_http_server(node, context, config, checks, link)
+    stalls = StallMeter()
+    http_server = _build_http_server(node, context, config, checks, link, stalls)
     caller_keys = omit_referees(identity.peer_keys)
     server_identity = dataclasses.replace(identity, peer_keys=caller_keys)
     peer_server = PeerServer(node.service, server_identity, peer_settings, link)
@@ -271,6 +279,7 @@ async def _serve_node(
             context.constants.watch_values(),
             membership.constants.watch_values(),
             watch_event_loop(_restart_stalled_node),
+            stalls.run(),
             collect_garbage_periodically(),
         )
     finally:

@@ -1,0 +1,30 @@
+"""Measures for how long the event loop runs no timer. A leader that stalls loses its term."""
+
+import asyncio
+from collections import deque
+from typing import NoReturn
+
+SAMPLE_INTERVAL_SECONDS = 0.025
+PERIOD_SECONDS = 60
+PERIOD_COUNT = 5
+
+
+class StallMeter:
+    def __init__(self) -> None:
+        # The longest stall of each recent period, the newest last.
+        self._maxima_seconds = deque([0.0], maxlen=PERIOD_COUNT)
+
+    def collect_metrics(self) -> dict[str, float]:
+        return {"roundledger_longest_stall_seconds": max(self._maxima_seconds)}
+
+    async def run(self) -> NoReturn:
+        """A stall counts up to one sample interval too short, and includes the wait for a core."""
+        loop = asyncio.get_running_loop()
+        period_end_seconds = loop.time() + PERIOD_SECONDS
+        while True:
+            due_seconds = loop.time() + SAMPLE_INTERVAL_SECONDS
+            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            if (now_seconds := loop.time()) >= period_end_seconds:
+                period_end_seconds = now_seconds + PERIOD_SECONDS
+                self._maxima_seconds.append(0.0)
+            self._maxima_seconds[-1] = max(self._maxima_seconds[-1], now_seconds - due_seconds)
