@@ -207,7 +207,7 @@ class Cluster:
         self.indexes = range(self.keyed_run.run.manifest.aggregator_count)
         self.disks = [MemoryDisk(self.loop.random.getrandbits(32)) for _ in self.indexes]
         self.nodes, self.processes, self.problems = {}, {}, {}
-        self.file_system_id = ""
+        self.file_system_id, self.is_receiving = "", lambda: False
         # By update digest.
         self.payloads = {}
         # By round number, then by stripe index.
@@ -239,6 +239,7 @@ class Cluster:
             disk,
             random.Random(index),
             file_system_id=self.file_system_id,
+            is_receiving=self.is_receiving,
         )
         self.problems[index] = context.problems
         archives = self.archive, self.backup_bucket

@@ -217,10 +217,10 @@ def build_peer_contexts(directory, node_name, seed=None):
     return create_peer_contexts(directory / "identity.pem", peers_path)
 
 
-def connect_peer(port, identity=None, tls_context=None, **settings):
+def connect_peer(port, identity=None, tls_context=None, link=None, **settings):
     identity = identity or build_identity("replica-1")
     settings = PeerSettings(**{"connect_timeout_ms": TIMEOUT_MS, **settings})
-    return PeerTransport({"replica-0": f"127.0.0.1:{port}"}, identity, settings, tls_context)
+    return PeerTransport({"replica-0": f"127.0.0.1:{port}"}, identity, settings, tls_context, link)
 
 
 @asynccontextmanager

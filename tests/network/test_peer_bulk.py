@@ -4,6 +4,7 @@ import asyncio
 import gc
 import socket
 import ssl
+import sys
 import threading
 import weakref
 from contextlib import suppress
@@ -13,7 +14,8 @@ import numpy as np
 import pytest
 import uvloop
 
-from roundledger.harness.proxy import LinkConditions
+from roundledger.harness.proxy import LinkConditions, SharedLink
+from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.peer_bulk import (
     MAX_CONNECTIONS_PER_PEER,
     MIN_BULK_REQUEST_BYTES,
@@ -160,6 +162,39 @@ def test_slow_transfer_outlasts_its_timeout():
             proxy.apply_conditions(LinkConditions(bytes_per_second=1_000_000), OPEN)
             batch = build_batch([8_000_000])
             assert await fixture.call(HASH_BATCH, batch, timeout_ms=6000) == compute_reply(batch)
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+@pytest.mark.parametrize("size", [MIN_BULK_REQUEST_BYTES, 5 * FRAGMENT_BYTES // 4])
+def test_call_does_not_time_out_while_the_kernel_delivers_its_request(size):
+    async def scenario():
+        full_link = LinkConditions(shared_links=(SharedLink(f"link-{size}", 80_000),))
+        async with start_proxied_peer(full_link) as (fixture, _):
+            bind_hash_batch(fixture.service)
+            batch = build_batch([size])
+            call = asyncio.create_task(fixture.call(HASH_BATCH, batch, timeout_ms=2000))
+            await wait_until(fixture.server.is_receiving)
+            assert await call == compute_reply(batch)
+            assert not fixture.server.is_receiving()
+
+    uvloop.run(scenario())
+
+
+def test_relay_takes_turns_under_a_configured_rate_and_can_be_cancelled():
+    async def scenario():
+        link = LinkScheduler(1_000_000)
+        async with start_proxied_peer(link=link) as (fixture, _):
+            bind_hash_batch(fixture.service)
+            call = asyncio.create_task(fixture.call(HASH_BATCH, build_batch([8_000_000])))
+            await wait_until(link.count_waiting_transfers)
+            batch = build_batch([100_000])
+            assert await fixture.call(HASH_BATCH, batch) == compute_reply(batch)
+            call.cancel()
+            await asyncio.wait([call])
+            assert await fixture.call(HASH_BATCH, batch) == compute_reply(batch)
+            assert not (link.count_waiting_transfers() or fixture.server.is_receiving())
 
     uvloop.run(scenario())
 

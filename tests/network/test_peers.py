@@ -30,10 +30,10 @@ OPEN = LinkConditions()
 
 
 @asynccontextmanager
-async def start_proxied_peer(**settings):
+async def start_proxied_peer(to_peer=OPEN, **settings):
     async with start_peer() as fixture:
         proxy = LinkProxy(fixture.port)
-        proxy.apply_conditions(OPEN, OPEN)
+        proxy.apply_conditions(to_peer, OPEN)
         with closing(await proxy.start_server(socket.create_server(("127.0.0.1", 0)))) as server:
             fixture.transport = connect_peer(server.sockets[0].getsockname()[1], **settings)
             with closing(fixture.transport):
