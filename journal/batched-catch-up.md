@@ -19,6 +19,7 @@ Core-seconds for `WeightsCache.load_weights` on one stripe of 25 million paramet
 | 128 | 20.7, 15.7, 15.2 |
 | 256 | 22.4, 23.8, 15.9 |
 
-The target was 15, and is **missed**. The floor is about 4.7: one hash, measured at 0.7, and 4 billion additions at an assumed nanosecond each. Each pass costs about
+By itself this misses the target of 15. With the vectorized `top_k` kernels that followed, 240 rounds take 9.0 to 9.3 (6.1 to 6.8 in passes of 128).
+The estimated floor before those is about 4.7: one hash, measured at 0.7, and 4 billion additions at an assumed nanosecond each. Each pass costs about
 1.9 for its copy and hash, so the rest is decoding and adding. Passes of 128 were about a quarter faster, but double the deltas in memory, which are
 25 MB per stripe at 60, and those that a restart loses, because only applied deltas reach the state directory.
