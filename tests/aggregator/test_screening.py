@@ -1,12 +1,21 @@
-"""A member's wrong statistics must neither crash a screener nor reach the ledger."""
+"""What the screens measure, and a member whose statistics are wrong."""
 
+from collections import Counter
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.entries import Entry, RecordScreens
+from roundledger.protocol.manifest import MILLION, AuditPolicy
+from roundledger.protocol.orders import AmendAuditPolicy
+from roundledger.server.aggregator.derive import leverages
 from roundledger.server.aggregator.endpoints import StatisticsReply
+from roundledger.training.codecs import create_codec
+from roundledger.training.leverage import measure_leverages
 from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.simulation.loop import wait_until
 
 HOST_COUNT, OUTLIER_INDEX = 12, 5
@@ -38,3 +47,41 @@ async def test_wrong_statistics_are_fetched_from_another_member(stripe_count, wr
     assert not cluster.network.message_editors
     screens = decode(cluster.replica.encoded_entries[-1], Entry).command
     assert screens == RecordScreens(round_.seal_index, (OUTLIER_INDEX,))
+
+
+@pytest.mark.parametrize("is_measurer_down", [False, True])
+@run_simulated
+async def test_a_fully_audited_round_is_measured_once_despite_a_rollback(
+    monkeypatch, is_measurer_down
+):
+    measured_counts = Counter()
+
+    def count_payloads(recipe, state, payloads, stripe_sum):
+        measured_counts["while summing" if stripe_sum else "in a second pass"] += len(payloads)
+        return measure_leverages(recipe, state, payloads, stripe_sum)
+
+    monkeypatch.setattr(leverages, "measure_leverages", count_payloads)
+    cluster = await Cluster(HOST_COUNT, 8200, screen_count=1, policy=SELECTIVE).start()
+    cluster.replica.apply_order(AmendAuditPolicy(AuditPolicy(sample_ppm=MILLION, screen_count=1)))
+    if is_measurer_down:
+        cluster.crash_node(1)
+    round_ = cluster.replica.open_round()
+    # All of its norm is in one parameter of each chunk.
+    spike = np.zeros(8200, np.int32)
+    spike[::4096] = 2**14
+    payload = create_codec(cluster.recipe.update_codec).encode(spike, cluster.recipe.norm_cap)
+    await cluster.submit_uploads(cluster.build_uploads(OUTLIER_INDEX, payloads=[payload]))
+    await wait_until(lambda: round_.contributions)
+    await cluster.fill_round()
+    for is_rolled_back in False, True:
+        if is_rolled_back:
+            cluster.replica.convict_participant(0)
+        await cluster.close_round()
+        await wait_until(lambda: round_.audits.is_screened)
+        screens = decode(cluster.replica.encoded_entries[-1], Entry).command
+        assert screens == RecordScreens(round_.seal_index, (OUTLIER_INDEX,))
+        if not is_rolled_back:
+            assert measured_counts == {
+                "in a second pass" if is_measurer_down else "while summing": HOST_COUNT
+            }
+    assert measured_counts["in a second pass"] == HOST_COUNT * is_measurer_down

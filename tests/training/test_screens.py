@@ -8,8 +8,10 @@ from roundledger.protocol.errors import DecodingError
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS
+from roundledger.training.leverage import measure_leverages
 from roundledger.training.optimizer import tabulate_step_scales
 from roundledger.training.screens import (
+    LEVERAGE,
     SKETCH_SIZE,
     SKETCH_START,
     StatisticsCollector,
@@ -161,3 +163,21 @@ def test_inconsistent_statistics_are_rejected():
         select_outliers([first, structs.replace(second, host_indexes=(0, 1, 2))], None, 1)
     with pytest.raises(DecodingError, match="do not match"):
         decode(encode([[0], first.rows, 1, 1.0]), StripeStatistics)
+
+
+@for_each_spec
+@pytest.mark.parametrize("parameter_count", [100, 8192, BLOCK_PARAMETERS + 5000])
+def test_leverages_of_one_pass_equal_those_of_the_screens(spec, parameter_count):
+    recipe = create_recipe(parameter_count, spec, 1)
+    codec, state = create_codec(spec), build_state(recipe, 0)
+    updates = create_updates(1, 19, parameter_count)
+    updates[3], updates[4, 200:] = 0, 0
+    payloads = [codec.encode(values, recipe.norm_cap) for values in updates]
+    expected_sum, stripe_sum = sum_payloads(recipe, payloads, 0), StripeSum(recipe, 0)
+    collector = StatisticsCollector(recipe, 0, expected_sum, state, b"seed")
+    collector.add_payloads(range(len(payloads)), payloads)
+    expected = sum_statistics([collector.build_statistics()])[:, LEVERAGE:SKETCH_START]
+    for optional_sum in stripe_sum, None:
+        rows = measure_leverages(recipe, state, payloads, optional_sum)
+        np.testing.assert_allclose(rows, expected, rtol=1e-4)
+    assert stripe_sum.compute_digest() == expected_sum.compute_digest()

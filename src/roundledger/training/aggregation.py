@@ -181,13 +181,17 @@ class StripeSum:
 
         Each call reads and writes all totals once, so batches are faster on large stripes.
         """
-        update_count = self.update_count + len(payloads)
+        self._codec.accumulate(payloads, self.reserve_totals(len(payloads)))
+        self.update_count += len(payloads)
+
+    def reserve_totals(self, payload_count: int) -> Accumulator:
+        """Return the totals, wide enough for `payload_count` more payloads."""
+        update_count = self.update_count + payload_count
         if update_count > MAX_UPDATE_COUNT:
             raise ValueError(f"update_count={update_count} exceeds {MAX_UPDATE_COUNT}")
         if update_count > self._max_int32_count:
             self.totals = self.totals.astype(np.int64, copy=False)
-        self._codec.accumulate(payloads, self.totals)
-        self.update_count = update_count
+        return self.totals
 
     def subtract_payloads(self, payloads: Sequence[Buffer]) -> None:
         """Remove payloads that were added before."""

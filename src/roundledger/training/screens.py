@@ -6,7 +6,6 @@ therefore use floating point, which cannot overflow at any model size.
 
 import math
 from collections.abc import Sequence
-from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,14 +19,17 @@ from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, Byte
 from roundledger.training.codecs.int8 import Int8Codec, accumulate_chunks, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
 from roundledger.training.jit import jit
-from roundledger.training.optimizer import tabulate_step_scales
-
-FloatArray = NDArray[np.float32]
+from roundledger.training.leverage import (
+    FloatArray,
+    get_step_scales,
+    measure_dense_leverage,
+    measure_sparse_leverage,
+)
 
 SKETCH_SIZE = 64
 # The columns of a host's row. For its update u and the aggregate a, they hold the sums of u * u,
 # u * a, u * u * abs(a) and the leverage, which is the square of u over Adam's denominator. Then
-# follow the highest leverage of any SKETCH_SIZE aligned parameters, and a count sketch of u.
+# follow the highest leverage of any 64 aligned parameters, and a count sketch of u.
 SQUARED_NORM, AGGREGATE_DOT, OVERLAP, LEVERAGE, PEAK_LEVERAGE, SKETCH_START = range(6)
 COLUMN_COUNT = SKETCH_START + SKETCH_SIZE
 
@@ -51,8 +53,6 @@ _MIN_OVERLAP_THRESHOLD = 0.2
 _SIMILARITY_BLOCK_ROWS = 128
 _EPSILON = 1e-6
 
-_get_step_scales = cache(tabulate_step_scales)
-
 
 class StripeStatistics(Record, frozen=True):
     """Statistics of one stripe of a sealed round's updates. `sum_statistics` joins stripes."""
@@ -70,6 +70,15 @@ class StripeStatistics(Record, frozen=True):
             raise ValueError(
                 f"rows of {len(self.rows)} bytes do not match {len(self.host_indexes)} hosts"
             )
+
+
+def build_leverage_statistics(
+    host_indexes: Sequence[int], leverages: Sequence[bytes], parameter_count: int
+) -> StripeStatistics:
+    """Return what `select_high_leverage` needs, from each host's row of `measure_leverages`."""
+    rows = np.zeros((len(host_indexes), COLUMN_COUNT), "<f4")
+    rows[:, LEVERAGE:SKETCH_START] = np.frombuffer(b"".join(leverages), np.float32).reshape(-1, 2)
+    return StripeStatistics(tuple(host_indexes), rows.tobytes(), parameter_count, 0.0)
 
 
 class StatisticsCollector:
@@ -93,7 +102,7 @@ class StatisticsCollector:
         self._first_parameter = recipe.stripe_bounds[stripe_index]
         self._totals = stripe_sum.totals
         self._second_moments = state.optimizer_rows[1].view(np.uint16)
-        self._step_scales = _get_step_scales()
+        self._step_scales = get_step_scales()
         self._key = int.from_bytes(hash_bytes("sketch", sketch_seed)[:4], "little")
         self._rows: dict[int, bytes] = {}
         self._aggregate_magnitude = 0.0
@@ -183,8 +192,8 @@ def _measure_sparse_batch(
         for payload_index in range(len(batch)):
             indexes, values = decode_block(batch[payload_index], start, len(block), layout)
             _measure_sparse(indexes, values, block, counter + start, rows[payload_index])
-            _measure_sparse_leverage(
-                indexes, values, block_moments, step_scales, rows[payload_index]
+            measure_sparse_leverage(
+                indexes, values, block_moments, step_scales, rows[payload_index, LEVERAGE:]
             )
     return magnitude
 
@@ -204,25 +213,6 @@ def _measure_sparse(
     row[SQUARED_NORM] += squared_norm
     row[AGGREGATE_DOT] += aggregate_dot
     row[OVERLAP] += overlap
-
-
-@jit
-def _measure_sparse_leverage(
-    indexes: Int32Array,
-    values: Int32Array,
-    second_moments: NDArray[np.uint16],
-    step_scales: FloatArray,
-    row: FloatArray,
-) -> None:
-    """`indexes` are in ascending order."""
-    total, peak, group_total, group = 0.0, 0.0, 0.0, -1
-    for entry in range(len(indexes)):
-        index = indexes[entry]
-        step = float(values[entry] * step_scales[second_moments[index]])
-        group_total = step * step + (group_total if index // SKETCH_SIZE == group else 0.0)
-        total, peak, group = total + step * step, max(peak, group_total), index // SKETCH_SIZE
-    row[LEVERAGE] += total
-    row[PEAK_LEVERAGE] = max(row[PEAK_LEVERAGE], peak)
 
 
 @jit
@@ -258,23 +248,7 @@ def _measure_dense(
         for column in range(LEVERAGE):
             row[column] += lanes[column, lane]
         row[SKETCH_START + lane] += lanes[SKETCH_START, lane]
-    _measure_dense_leverage(values, scales, row)
-
-
-@jit
-def _measure_dense_leverage(values: Int32Array, scales: FloatArray, row: FloatArray) -> None:
-    squares = np.zeros(-(-len(values) // SKETCH_SIZE) * SKETCH_SIZE, np.float32)
-    for index in range(len(values)):
-        step = np.float32(values[index]) * scales[index]
-        squares[index] = step * step
-    total, peak = 0.0, 0.0
-    for group in squares.reshape(-1, SKETCH_SIZE // 4, 4):
-        group_total = np.float32(0)
-        for part in range(SKETCH_SIZE // 4):
-            group_total += (group[part, 0] + group[part, 1]) + (group[part, 2] + group[part, 3])
-        total, peak = total + float(group_total), max(peak, float(group_total))
-    row[LEVERAGE] += total
-    row[PEAK_LEVERAGE] = max(row[PEAK_LEVERAGE], peak)
+    measure_dense_leverage(values, scales, row[LEVERAGE:])
 
 
 def select_outliers(

@@ -18,6 +18,7 @@ from roundledger.training.aggregation import StripeState, StripeSum, advance_str
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import MAX_MAGNITUDE
 from roundledger.training.hash_tree import HashTree
+from roundledger.training.leverage import measure_leverages
 from roundledger.training.registry import build_recipe, run_self_test
 from roundledger.training.screens import StatisticsCollector
 
@@ -57,6 +58,7 @@ def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
     stripe_sum.add_payloads([payload] * update_count)
     state = StripeState.from_weights(recipe, codec.decode(payload, _PARAMETER_COUNT))
     advance_stripe(recipe, state, stripe_sum)
+    measure_leverages(recipe, state, [payload], stripe_sum)
     StatisticsCollector(recipe, 0, stripe_sum, state, sketch_seed=b"").add_payloads([0], [payload])
 
 

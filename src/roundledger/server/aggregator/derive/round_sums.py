@@ -1,12 +1,18 @@
 """Obtains a round's sum from the cheapest source: memory, a stored sum, or the updates."""
 
+import asyncio
 from collections import Counter
+from collections.abc import Sequence
+from functools import partial
 
+from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
+from roundledger.server.aggregator.derive.leverages import LeverageCache
 from roundledger.server.aggregator.derive.running_sum import RunningSum
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
@@ -26,6 +32,7 @@ class RoundSums:
         self._states = states
         self._peers = peers
         self._pacer = pacer
+        self.leverages = LeverageCache(store)
         # By round number.
         self._running_sums: dict[int, RunningSum] = {}
         # The sum that was derived last, until it has been screened and stored.
@@ -122,11 +129,35 @@ class RoundSums:
             current = Counter(round_.list_update_digests())
             kept = current & stored.update_digests
         is_reusable = stored and 2 * kept.total() > stored.commit.update_count
-        # The first member of the round's rotation needs every update again, for the screens.
-        is_screener = self._peers.get_rank(round_.round_number) == 0
+        # The screens of a sampled round depend on its sum, so they need every update again.
+        is_sampled = not is_fully_audited(self._store.ledger.state, round_)
         return RunningSum(
             self._store,
             round_,
             stored if is_reusable else None,
-            keeps_payloads=is_screener and not round_.audits.is_screened,
+            partial(self._add_batch, round_),
+            keeps_payloads=is_sampled and self._will_screen(round_),
         )
+
+    def _will_screen(self, round_: Round) -> bool:
+        """Screeners ask the first member of the round's rotation first."""
+        audits, is_first = round_.audits, self._peers.get_rank(round_.round_number) == 0
+        return is_first and audits.policy.screen_count > 0 and not audits.is_screened
+
+    async def _add_batch(
+        self,
+        round_: Round,
+        stripe_sum: StripeSum,
+        digests: Sequence[Digest],
+        payloads: Sequence[Buffer],
+    ) -> None:
+        number = round_.round_number
+        if (
+            is_fully_audited(self._store.ledger.state, round_)
+            and self._will_screen(round_)
+            and (held := self._states.get_newest())
+            and held.round_number == number - 1
+        ):
+            await self.leverages.measure_payloads(number, held, digests, payloads, stripe_sum)
+        else:
+            await asyncio.to_thread(stripe_sum.add_payloads, payloads)

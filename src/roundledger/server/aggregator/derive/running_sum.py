@@ -2,11 +2,12 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.storage.disk import DamagedRecordError
@@ -16,14 +17,24 @@ from roundledger.training.aggregation import StripeSum
 # until they have one byte for this many parameters. Dense payloads never wait.
 MAX_PARAMETERS_PER_BATCH_BYTE = 3
 
+# Adds the payloads of these update digests to the sum.
+AddBatch = Callable[[StripeSum, Sequence[Digest], Sequence[Buffer]], Awaitable[None]]
+
 
 class RunningSum:
     def __init__(
-        self, store: StripeStore, round_: Round, start: RoundSum | None, *, keeps_payloads: bool
+        self,
+        store: StripeStore,
+        round_: Round,
+        start: RoundSum | None,
+        add_batch: AddBatch,
+        *,
+        keeps_payloads: bool,
     ) -> None:
         """Take over the totals of `start`, the sum of an earlier seal of the round."""
         self._store = store
         self._stripe = stripe = store.stripe
+        self._add_batch = add_batch
         self._keeps_payloads = keeps_payloads
         self.round_number = round_.round_number
         self.base_digest = round_.base_digest
@@ -66,5 +77,5 @@ class RunningSum:
         is_last_use = not (self._keeps_payloads and store.count_cacheable_updates())
         for batch in store.split_cached_first(digests, lambda digest: digest):
             payloads = await store.rounds.load_payloads(number, batch, is_last_use=is_last_use)
-            await asyncio.to_thread(self._sum.add_payloads, payloads)
+            await self._add_batch(self._sum, batch, payloads)
             self._digests.update(batch)

@@ -1,13 +1,14 @@
 """Screens each committed round for conspicuous updates, off the round's critical path."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -21,15 +22,16 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
-from roundledger.training.aggregation import StripeState
 from roundledger.training.screens import (
     StatisticsCollector,
     StripeStatistics,
+    build_leverage_statistics,
     select_high_leverage,
     select_outliers,
 )
@@ -71,36 +73,67 @@ class StatisticsProvider:
             request.seal_index, lambda: self._measure_round(request)
         )
 
-    def _find_nearest_state(self, round_number: int) -> StripeState:
+    def _find_nearest_state(self, round_number: int) -> HeldState:
         """The optimizer's denominators change slowly, so no state is rebuilt for them."""
         if not (cached := self._states.list_cached()):
             raise UnavailableError(f"stripe {self._store.stripe.index} has no state in memory")
-        return min(cached, key=lambda held: abs(held.round_number - round_number)).state
+        return min(cached, key=lambda held: abs(held.round_number - round_number))
 
     async def _measure_round(self, request: StatisticsRequest) -> StatisticsReply:
-        store, stripe = self._store, self._store.stripe
-        await store.ledger.require_current(request.commit_index)
-        content = await store.ledger.fetch_round(request.round_number)
-        commit = stripe.extract_commit(content.commit)
-        if commit.seal_index != request.seal_index:
+        ledger = self._store.ledger
+        await ledger.require_current(request.commit_index)
+        content = await ledger.fetch_round(request.round_number)
+        commit = self._store.stripe.extract_commit(content.commit)
+        if (commit.seal_index, commit.update_count) != (request.seal_index, len(content.headers)):
             raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
-        read = Read(min_log_index=request.commit_index)
-        seed = (await store.ledger.call_replica(GET_SKETCH_SEED, read)).seed
         await self._deriver.wait_for_commit(commit)
+        host_indexes = [header.body.slot.host_index for header in content.headers]
+        round_ = ledger.state.rounds.get(request.round_number)
+        if round_ and is_fully_audited(ledger.state, round_):
+            rows = await self._obtain_leverages(commit, content.list_update_digests())
+            parameter_count = self._store.stripe.parameter_count
+            statistics = build_leverage_statistics(host_indexes, rows, parameter_count)
+        else:
+            statistics = await self._collect_statistics(commit, host_indexes, request.commit_index)
+        return self._replies.put(commit.seal_index, StatisticsReply(statistics))
+
+    async def _obtain_leverages(
+        self, commit: StripeCommit, digests: Sequence[Digest]
+    ) -> list[bytes]:
+        """The first member of the round's rotation has usually measured them while it summed."""
+        cache, number = self._sums.leverages, commit.round_number
+        if (known_rows := cache.find_rows(number, digests)) is not None:
+            return known_rows
+        rows: dict[int, bytes] = {}
+        async with self._permits:
+            held = self._find_nearest_state(number - 1)
+            async for indexes, payloads in self._store.iterate_payloads(commit):
+                batch = [digests[index] for index in indexes]
+                async with self._pacer.schedule_bulk_step():
+                    batch_rows = await cache.measure_payloads(number, held, batch, payloads)
+                rows.update(zip(indexes, batch_rows, strict=True))
+        return [rows[index] for index in range(len(digests))]
+
+    async def _collect_statistics(
+        self, commit: StripeCommit, host_indexes: Sequence[int], commit_index: int
+    ) -> StripeStatistics:
+        store, stripe = self._store, self._store.stripe
+        seed = (
+            await store.ledger.call_replica(GET_SKETCH_SEED, Read(min_log_index=commit_index))
+        ).seed
         async with self._permits:
             # The collector keeps a sum and optimizer moments in memory, so it starts only now.
             async with self._pacer.schedule_bulk_step():
                 collector = StatisticsCollector(
                     *(stripe.recipe, stripe.index, await self._sums.load_sum(commit)),
-                    self._find_nearest_state(commit.round_number - 1),
+                    self._find_nearest_state(commit.round_number - 1).state,
                     sketch_seed=seed,
                 )
             async for indexes, payloads in store.iterate_payloads(commit):
-                headers = [content.headers[index].body for index in indexes]
-                host_indexes = [header.slot.host_index for header in headers]
+                batch = [host_indexes[index] for index in indexes]
                 async with self._pacer.schedule_bulk_step():
-                    await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
-        return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
+                    await asyncio.to_thread(collector.add_payloads, batch, payloads)
+        return collector.build_statistics()
 
 
 class Screener:
