@@ -144,10 +144,7 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
 
     advance_phase(round_, RoundEvent.FINALIZE)
     audit_hooks.record_finalization(state, round_)
-    contributions = tuple(
-        audit_hooks.build_final_contribution(state, contribution)
-        for contribution in round_.list_ordered_contributions()
-    )
+    contributions = audit_hooks.list_final_contributions(state, round_)
     for final_contribution in contributions:
         state.participants[final_contribution.host_index].credited_round_count += 1
         state.lineage_reexecuted_count += final_contribution.is_reexecuted

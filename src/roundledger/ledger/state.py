@@ -6,7 +6,7 @@ It holds the non-final rounds only, so its size does not depend on the length of
 
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, KeysView
-from itertools import takewhile
+from itertools import chain, takewhile
 
 import msgspec
 from msgspec import Struct, field
@@ -270,8 +270,7 @@ class Round(Struct):
         )
 
     def iterate_all_contributions(self) -> Iterator[Contribution]:
-        yield from self.contributions.values()
-        yield from self.abandoned.values()
+        return chain(self.contributions.values(), self.abandoned.values())
 
 
 class LedgerState(Struct):

@@ -1,7 +1,7 @@
 """The coverage rules, which make every executor subject to an audit in a sampled run."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.state import Contribution, LedgerState, Round
@@ -39,16 +39,27 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
     )
 
 
-def extend_coverage(state: LedgerState, contribution: Contribution, is_final: bool = False) -> None:
-    # No pass of a struck contribution stands, but a varying slot counts as checked.
-    is_void = contribution.strike_index and contribution.finding is not Finding.VARYING
-    if contribution.is_reexecuted and not is_void:
-        executor = state.participants[contribution.header.executor_index]
-        indexes = (
-            executor.audits.final_covered_indexes if is_final else executor.audits.covered_indexes
-        )
-        kind = contribution.is_substituted
-        indexes[kind] = max(indexes[kind], contribution.accept_index)
+def extend_coverage(state: LedgerState, contribution: Contribution) -> None:
+    extend_coverages(state, (contribution,))
+
+
+def extend_coverages(
+    state: LedgerState, contributions: Iterable[Contribution], is_final: bool = False
+) -> None:
+    """It runs over whole rounds, so the properties of `Contribution` are inlined."""
+    participants = state.participants
+    for item in contributions:
+        if not (item.audits.auditor_indexes or item.audits.is_passed_by_referee):
+            continue
+        # No pass of a struck contribution stands, but a varying slot counts as checked.
+        if item.strike_index and item.finding is not Finding.VARYING:
+            continue
+        header = item.signed_header.body
+        executor = participants[header.executor_index].audits
+        indexes = executor.final_covered_indexes if is_final else executor.covered_indexes
+        is_substituted = header.executor_index != header.slot.host_index
+        if indexes[is_substituted] < item.accept_index:
+            indexes[is_substituted] = item.accept_index
 
 
 def is_predictable(

@@ -1,7 +1,7 @@
 """Everything that the other rules of the ledger tell the audits, or ask of them."""
 
 from roundledger.ledger.audits import draws, final_audits, pool
-from roundledger.ledger.audits.coverage import extend_coverage, is_covered
+from roundledger.ledger.audits.coverage import extend_coverage, extend_coverages, is_covered
 from roundledger.ledger.audits.lifecycle import (
     BACKLOG_REASONS,
     discard_audit,
@@ -10,7 +10,12 @@ from roundledger.ledger.audits.lifecycle import (
 from roundledger.ledger.audits.pardons import is_round_pardoned, record_unpardoned_header
 from roundledger.ledger.audits.probation import exhaust_violated_probations, find_inherited_count
 from roundledger.ledger.audits.standing import find_standing_blocker
-from roundledger.ledger.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
+from roundledger.ledger.audits.state import (
+    AuditPhase,
+    ContributionAudits,
+    ParticipantAudits,
+    RoundAudits,
+)
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.digests import Digest, hash_values
@@ -118,6 +123,26 @@ def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
             facts.needs_repeat = facts.needs_repeat or None
 
 
+def _list_affected(state: LedgerState, round_: Round) -> list[Contribution]:
+    """Leave out the settled contributions, whose audits no conviction so far can change."""
+    convicted = state.convictions.keys()
+    suspects = {*convicted, *(dispute.header.executor_index for dispute in state.disputes)}
+    # In version 1, a seal can change the policy from which a phase follows.
+    is_fixed = state.rules.draws_at_acceptance
+    settled_phases = {AuditPhase.STANDING, AuditPhase.UNSELECTED} if is_fixed else set()
+    pending_ids, is_clean = state.audits.get_pending_ids(), set(convicted).isdisjoint
+    return [
+        item
+        for item in round_.iterate_all_contributions()
+        if (facts := item.audits).phase not in settled_phases
+        or item.contribution_id in pending_ids
+        or item.signed_header.body.executor_index in suspects
+        or not is_clean(facts.auditor_indexes + facts.uncounted_indexes)
+        or item.finding
+        or item.unconfirmed_challenges
+    ]
+
+
 def record_convictions(state: LedgerState) -> None:
     """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
     exhaust_violated_probations(state)
@@ -126,10 +151,10 @@ def record_convictions(state: LedgerState) -> None:
     for participant in state.participants.values():
         participant.audits.covered_indexes = participant.audits.final_covered_indexes.copy()
     for round_ in state.rounds.values():
-        for contribution in round_.iterate_all_contributions():
+        for contribution in _list_affected(state, round_):
             _void_passes(state, contribution.audits)
-            extend_coverage(state, contribution)
             refresh_audit(state, contribution)
+        extend_coverages(state, round_.iterate_all_contributions())
 
 
 def record_dispute_change(state: LedgerState, contribution: Contribution) -> None:
@@ -154,16 +179,19 @@ def list_liable_auditors(
     return facts.auditor_indexes + facts.uncounted_indexes + voided_indexes
 
 
-def build_final_contribution(state: LedgerState, contribution: Contribution) -> FinalContribution:
-    facts, header = contribution.audits, contribution.header
-    return FinalContribution(
-        header.slot.host_index,
-        header.executor_index,
-        contribution.accept_index,
-        facts.auditor_indexes,
-        facts.is_reexecuted,
-        facts.uncounted_indexes + facts.voided_indexes if state.rules.keeps_liable_passes else (),
-        facts.is_passed_by_referee and state.rules.keeps_referee_passes,
+def list_final_contributions(state: LedgerState, round_: Round) -> tuple[FinalContribution, ...]:
+    rules = state.rules
+    return tuple(
+        FinalContribution(
+            (header := item.signed_header.body).slot.host_index,
+            header.executor_index,
+            item.accept_index,
+            (facts := item.audits).auditor_indexes,
+            facts.is_reexecuted,
+            facts.uncounted_indexes + facts.voided_indexes if rules.keeps_liable_passes else (),
+            facts.is_passed_by_referee and rules.keeps_referee_passes,
+        )
+        for item in round_.list_ordered_contributions()
     )
 
 
@@ -225,13 +253,16 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
 def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
     final_audits.record_final_work(state, round_)
-    for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
-        discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
-        extend_coverage(state, contribution, is_final=True)
-    for contribution in round_.iterate_contributions():
-        for index in () if state.rules.keeps_liable_passes else contribution.audits.voided_indexes:
+    records = (*round_.iterate_all_contributions(), *round_.struck.values())
+    pending_ids = state.audits.get_pending_ids()
+    for key in [item.contribution_id for item in records if item.contribution_id in pending_ids]:
+        discard_audit(state, key)  # Only best-effort audits remain.
+    extend_coverages(state, records, is_final=True)
+    for contribution in () if state.rules.keeps_liable_passes else round_.iterate_contributions():
+        for index in contribution.audits.voided_indexes:
             state.audits.voided_final_passes.append((contribution.header.slot, index))
-        if not contribution.is_reexecuted:
+    for contribution in round_.iterate_contributions():
+        if not contribution.audits.is_reexecuted:
             index = contribution.header.executor_index
             facts = state.participants[index].audits
             facts.unaudited_count += 1

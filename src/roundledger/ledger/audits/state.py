@@ -3,7 +3,7 @@
 A `dict[..., None]` is a set in insertion order, so that equal ledgers give equal snapshots.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, KeysView, Mapping
 from enum import IntEnum, auto
 
 from msgspec import Struct, field
@@ -298,6 +298,9 @@ class AuditState(Struct):
 
     def get_audit(self, contribution_id: ContributionId) -> Audit:
         return self.pending[contribution_id]
+
+    def get_pending_ids(self) -> KeysView[ContributionId]:
+        return self.pending.keys()
 
     def iterate_audits(self) -> Collection[Audit]:
         """Return the pending audits, oldest first."""
