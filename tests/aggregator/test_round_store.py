@@ -3,16 +3,16 @@ import gc
 import weakref
 
 from roundledger.protocol.contributions import Slot
+from roundledger.server.aggregator.store.changes import StripeChanges
 from roundledger.server.aggregator.store.records import build_object
 from roundledger.server.aggregator.store.round_store import RoundStore
-from roundledger.server.aggregator.tasks import ChangeSignal
 from tests.aggregator.cluster import run_simulated
 from tests.ledger.script import build_header
 from tests.simulation.disk import MemoryDisk
 
 
 def create_store(disk):
-    return RoundStore(disk, "open", lambda: 8, ChangeSignal(), on_damage=lambda _: None)
+    return RoundStore(disk, "open", lambda: 8, StripeChanges(), on_damage=lambda _: None)
 
 
 def build_update(host_index):

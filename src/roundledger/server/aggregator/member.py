@@ -171,7 +171,9 @@ class GroupMember:
                 tasks.create_task(store.changes.run_reconciler(reconcile, retry_ms))
             for reconcile in reconcilers:
                 tasks.create_task(
-                    store.changes.run_reconciler(reconcile, retry_ms, pause_ms=BACKGROUND_PAUSE_MS)
+                    store.changes.background.run_reconciler(
+                        reconcile, retry_ms, pause_ms=BACKGROUND_PAUSE_MS
+                    )
                 )
 
     def is_ready(self) -> bool:

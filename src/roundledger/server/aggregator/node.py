@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from typing import NoReturn
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
@@ -27,6 +28,7 @@ from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetSource
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
+from roundledger.server.aggregator.store.changes import is_routine_command
 from roundledger.server.aggregator.store.data_format import (
     FORMAT_FILE_NAME,
     check_format,
@@ -131,10 +133,20 @@ class Aggregator:
                 )
                 retry_ms = self._settings.retry_interval_ms
                 tasks.create_task(first.store.changes.run_reconciler(screener.reconcile, retry_ms))
-            while True:
-                await self.ledger.wait_for_change()
-                for member in self.members.values():
-                    member.store.changes.notify()
+            await self._forward_ledger_changes()
+
+    async def _forward_ledger_changes(self) -> NoReturn:
+        are_routine: list[bool] = []
+        self.ledger.entry_listeners.append(
+            lambda outcome: are_routine.append(is_routine_command(outcome.command))
+        )
+        self.ledger.reset_listeners.append(lambda: are_routine.append(False))
+        while True:
+            await self.ledger.wait_for_change()
+            is_routine = bool(are_routine) and all(are_routine)
+            are_routine.clear()
+            for changes in (member.store.changes for member in self.members.values()):
+                (changes.notify_routine if is_routine else changes.notify)()
 
     def is_ready(self) -> bool:
         is_following = self._is_started and self.ledger.is_current

@@ -39,7 +39,7 @@ class EarlyCopier:
 
     async def run(self) -> None:
         retry_ms = self._store.stripe.settings.retry_interval_ms
-        await self._store.changes.run_reconciler(
+        await self._store.changes.background.run_reconciler(
             self._copy_open_rounds, retry_ms, POLL_INTERVAL_MS, BACKGROUND_PAUSE_MS
         )
 

@@ -102,7 +102,7 @@ class Maintenance:
             self._add_recovery_copies(store.archive)
         # The tasks inherit this. A repair that a replay awaits raises it again.
         call_priority.set(Priority.BULK)
-        queue = RepairQueue(self._repairs, store.changes, settings.retry_interval_ms)
+        queue = RepairQueue(self._repairs, store.changes.background, settings.retry_interval_ms)
         scrubber = Scrubber(store, parts.context.random, self._media)
         await run_concurrently(run() for run in (queue.run, scrubber.run, *self._loops))
 

@@ -59,6 +59,8 @@ class UpdateRestorer:
             found = [stored for stored in found if not holds(stored.label.digest)]
             await store.store_updates(found)
             self.fetched_count += len(found)
+            if found:
+                store.changes.notify()  # The next batch must not wait like a routine change.
             missing, answer_count = list(filter(is_missing, missing)), answer_count + 1
         if missing and answer_count < peers.majority:
             raise UnavailableError(f"only {answer_count} members of the group answered")
@@ -142,3 +144,4 @@ class UpdateRestorer:
         )
         await store.store_updates([stored])
         self.reexecuted_count += 1
+        store.changes.notify()

@@ -15,6 +15,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.store.changes import StripeChanges
 from roundledger.server.aggregator.store.group_commit import GroupCommit
 from roundledger.server.aggregator.store.records import (
     Extent,
@@ -25,7 +26,7 @@ from roundledger.server.aggregator.store.records import (
     parse_record,
     read_records,
 )
-from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
+from roundledger.server.aggregator.tasks import convert_storage_errors
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.storage.segment import SegmentFile
@@ -85,7 +86,7 @@ class RoundStore:
         disk: Disk,
         directory: str,
         get_max_recent_count: Callable[[], int],
-        changes: ChangeSignal,
+        changes: StripeChanges,
         on_damage: Callable[[int], None],
     ) -> None:
         self._disk = disk
@@ -404,7 +405,7 @@ class RoundStore:
         return job
 
     def _cache_payloads(self, objects: list[StoredObject]) -> None:
-        self._changes.notify()
+        self._changes.notify_routine()
         for stored in objects:
             if not isinstance(stored.label.identity, bytes):
                 self._recent_payloads[stored.label.digest] = stored.data

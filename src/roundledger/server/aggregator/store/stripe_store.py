@@ -19,6 +19,7 @@ from roundledger.server.aggregator.store.catalog import (
     RoundCatalog,
     RoundEvent,
 )
+from roundledger.server.aggregator.store.changes import StripeChanges, compute_routine_delay_ms
 from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
@@ -32,7 +33,7 @@ from roundledger.server.aggregator.store.verified import (
     verify_sum,
 )
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit, split_buffer
-from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
+from roundledger.server.aggregator.tasks import convert_storage_errors
 from roundledger.server.caching import LruCache
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.training.aggregation import StripeSum
@@ -59,7 +60,7 @@ class StripeStore:
         self.disk = disk
         self.space = space
         # Notified when the ledger or anything that this stripe holds has changed.
-        self.changes = ChangeSignal()
+        self.changes = StripeChanges(lambda: compute_routine_delay_ms(ledger.state))
         self.catalog = RoundCatalog(self.changes.notify)
         min_recent_count = MIN_RECENT_BATCH_COUNT * stripe.batch_count
         self.rounds = RoundStore(
