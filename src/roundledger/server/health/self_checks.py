@@ -22,6 +22,8 @@ PROBE_FILE_NAME = "disk-probe"
 BENCHMARK_BYTES = 16 * MEBIBYTE
 # The fastest sample counts, because the node's own load delays some of them.
 BENCHMARK_SAMPLE_COUNT = 5
+# After the first samples, a run with long rounds takes three per round.
+MAX_BENCHMARK_INTERVAL_MS = 30_000
 
 
 class SelfChecks:
@@ -65,7 +67,11 @@ class SelfChecks:
 
     async def watch_processor(self) -> NoReturn:
         while True:
-            await asyncio.sleep(self._settings.self_check_interval_ms / 1000)
+            interval_ms = self._settings.self_check_interval_ms
+            if len(self._benchmarks_us) == BENCHMARK_SAMPLE_COUNT:
+                round_ms = self._node.state.policy.round_ms
+                interval_ms = max(interval_ms, min(MAX_BENCHMARK_INTERVAL_MS, round_ms // 3))
+            await asyncio.sleep(interval_ms / 1000)
             self._benchmarks_us.append(await asyncio.to_thread(_measure_benchmark_us))
 
     async def _get_health(self, _request: Empty) -> Health:

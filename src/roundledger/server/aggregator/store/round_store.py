@@ -144,12 +144,16 @@ class RoundStore:
         file = self._files.get(header.slot.round_number)
         return file is not None and header in file.headers
 
-    def holds_seal(self, round_number: int, seal_index: int, digests: Iterable[Digest]) -> bool:
-        """Return whether all `digests` of a seal are stored. A positive answer is cached."""
+    def holds_seal(
+        self, round_number: int, seal_index: int, list_digests: Callable[[], Iterable[Digest]]
+    ) -> bool:
+        """Return whether all digests of a seal are stored. A positive answer is cached."""
         file = self._files.get(round_number)
         if file is None:
             return False
-        if file.held_seal_index != seal_index and all(map(file.extents.__contains__, digests)):
+        if file.held_seal_index != seal_index and all(
+            map(file.extents.__contains__, list_digests())
+        ):
             file.held_seal_index = seal_index
         return file.held_seal_index == seal_index
 

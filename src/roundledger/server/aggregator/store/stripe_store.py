@@ -121,9 +121,8 @@ class StripeStore:
 
     def holds_updates(self, round_: Round) -> bool:
         """Return whether `round_` is sealed and all of its updates are on this disk."""
-        digests = round_.list_update_digests()
         return round_.seal_index is not None and self.rounds.holds_seal(
-            round_.round_number, round_.seal_index, digests
+            round_.round_number, round_.seal_index, round_.list_update_digests
         )
 
     async def store_updates(self, updates: list[StoredObject]) -> None:
