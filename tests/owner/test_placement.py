@@ -1,4 +1,8 @@
-from roundledger.owner.placement import plan_placement
+from unittest.mock import Mock
+
+import pytest
+
+from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.settings import ClusterSettings
 
 
@@ -7,3 +11,18 @@ def test_referee_machines_run_only_referees():
     nodes = plan_placement(cluster, stripe_count=1).nodes
     assert [node.name for node in nodes if node.host == "gpu"] == ["referee-0"]
     assert len(nodes) == 7
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "parameter_count", "aggregator_count"),
+    [(3, 1_236_000_000, 12), (5, 1_236_000_000, 15), (3, 300_000_000, 3), (12, 1_236_000_000, 12)],
+)
+def test_a_large_model_gets_several_processes_per_machine(
+    machine_count, parameter_count, aggregator_count
+):
+    cluster = ClusterSettings(machines=tuple(f"m{i}.example.org" for i in range(machine_count)))
+    recipe = Mock(parameter_count=parameter_count, stripe_count=16)
+    placement = plan_placement(choose_aggregator_count(cluster, recipe), recipe.stripe_count)
+    hosts = [node.host for node in placement.nodes if node.name.startswith("aggregator")]
+    assert len(hosts) == aggregator_count
+    assert {len({hosts[index] for index in group}) for group in placement.stripe_groups} == {3}

@@ -75,6 +75,7 @@ def plan_run(
     from roundledger.owner.forecast.pace import Links, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.models import prepare_model
+    from roundledger.owner.placement import choose_aggregator_count
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
@@ -83,9 +84,15 @@ def plan_run(
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
         settings = read_settings(path, RunSettings)
-        check_fixed_settings(path, settings)
+        manifest = check_fixed_settings(path, settings)
         if model := prepare_model(path.parent, settings):
             recipe = model.draft
+        if manifest:
+            cluster = replace(settings.cluster, aggregator_count=manifest.aggregator_count)
+        else:
+            draft = recipe or settings.training.build_recipe()
+            cluster = choose_aggregator_count(settings.cluster, draft)
+        settings = replace(settings, cluster=cluster)
     if audit_rate is not None:
         if not 0 <= audit_rate <= 1:
             raise ConfigurationError(f"--audit-rate={audit_rate} is not in 0..1")

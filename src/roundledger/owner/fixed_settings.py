@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import asdict
 
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.placement import plan_placement
+from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Manifest
@@ -55,14 +55,17 @@ def _iterate_fixed_values(
             yield name, codec.build_spec(), getattr(recipe, name)
     yield "replica_count", settings.cluster.count_replicas(), len(manifest.replica_keys)
     groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
+    if groups != manifest.stripe_groups:  # Releases up to 0.3.0 chose one process per machine.
+        cluster = choose_aggregator_count(settings.cluster, recipe)
+        groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
     yield "the aggregators of each stripe", groups, manifest.stripe_groups
 
 
-def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> None:
-    """Raise if the file belongs to a run that is signed with other values than `settings`."""
+def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> Manifest | None:
+    """Return the manifest of the file's run, or raise if it has other values than `settings`."""
     directory = RunDirectory(run_file_path.parent)
     if run_file_path != directory.run_file_path or not (directory.path / MANIFEST_FILE).exists():
-        return
+        return None
     manifest = directory.read_run().manifest
     for name, value, signed_value in _iterate_fixed_values(settings, manifest):
         if value != signed_value:
@@ -71,3 +74,4 @@ def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> None:
                 f"{signed_value} and ignores the edit; undo it. `hand-over` can start a run with "
                 "that value, and `plan` takes a copy of the file"
             )
+    return manifest

@@ -5,16 +5,22 @@ import re
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from roundledger.network.tls import format_address, is_loopback
 from roundledger.owner.settings import ClusterSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import Addresses
 from roundledger.training.layout import compute_stripe_groups
 
 DEFAULT_COPY_COUNT = 3
 LOOPBACK_HOST = "127.0.0.1"
+# A process has one event loop, which receives and relays the updates of all its stripes. Each
+# further process follows the ledger too. See journal/fixed-cost-of-a-stripe.md.
+MAX_PARAMETERS_PER_PROCESS = 320_000_000
 _HOST_NAME = re.compile(r"(?=.{1,253}$)([a-z0-9_-]{1,63}\.)*(?![0-9]+$)[a-z0-9_-]{1,63}")
 
 
@@ -104,6 +110,22 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     _check_separate_machines(stripe_groups, len(hosts))
     uses_tls = cluster.tls_on_loopback or not is_loopback(hosts[0])
     return Placement(tuple(nodes), stripe_groups, uses_tls)
+
+
+def choose_aggregator_count(cluster: ClusterSettings, recipe: Recipe) -> ClusterSettings:
+    """Give each machine more processes than one if their number is unset and the model is large."""
+    if cluster.aggregator_count or not cluster.machines:
+        return cluster
+    groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
+    base_count, copy_count = 1 + max(map(max, groups)), len(groups[0])
+    process_count = min(
+        -(-recipe.parameter_count * copy_count // (base_count * MAX_PARAMETERS_PER_PROCESS)),
+        recipe.stripe_count * copy_count // base_count,
+    )
+    # Otherwise a group could have two members on one machine.
+    if process_count <= 1 or base_count % len(cluster.machines):
+        return cluster
+    return replace(cluster, aggregator_count=process_count * base_count, copy_count=copy_count)
 
 
 def _check_separate_machines(

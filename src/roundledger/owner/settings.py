@@ -279,7 +279,8 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     machines: Annotated[tuple[str, ...], Meta(max_length=MAX_NODE_COUNT)] = ()
     # A majority of the replicas must be up. Default: 5 on five or more machines, otherwise 3.
     replica_count: Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)] | None = None
-    # Default: one for each replica or machine, as far as there are copies of stripes to hold.
+    # Default: one for each replica or machine, as far as there are copies of stripes to hold. With
+    # `machines`, one for each 320 million parameters that a machine holds.
     aggregator_count: NodeCount | None = None
     # The number of aggregators that hold each stripe. Default: replica_count if set, otherwise 3.
     copy_count: NodeCount | None = None

@@ -13,7 +13,7 @@ from roundledger.owner.credentials import issue_peer_identities, issue_server_id
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.inheritance import write_inheritance
 from roundledger.owner.parent import ParentCheckpoint
-from roundledger.owner.placement import plan_placement
+from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.program_trial import verify_plugin
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
@@ -80,7 +80,8 @@ class UnsignedRun:
         predecessor: Owner | None,
         extensions: ManifestExtensions,
     ) -> None:
-        self.placement = plan_placement(settings.cluster, recipe.stripe_count)
+        cluster = choose_aggregator_count(settings.cluster, recipe)
+        self.placement = plan_placement(cluster, recipe.stripe_count)
         self._settings = replace(settings, nodes=_declare_second_copy(settings.nodes, recipe))
         self._predecessor = predecessor
         self._extensions = extensions

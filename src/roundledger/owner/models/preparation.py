@@ -68,7 +68,10 @@ TOKENIZER_PATTERNS = (*TOKENIZER_NAMES, NAMED_TEMPLATES_PATTERN)
 GENERATION_NAME = "generation_config.json"
 # Without a validation set, this share of the tokens is held out, up to the limit.
 HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
-MAX_STRIPE_PARAMETERS = 2**25
+# Small stripes take their optimizer steps in parallel, but each costs a request per host and round.
+# See journal/fixed-cost-of-a-stripe.md.
+SMALL_STRIPE_PARAMETERS, MAX_SMALL_STRIPE_COUNT = 2**25, 8
+MAX_STRIPE_PARAMETERS = 80_000_000
 # See journal/llama-program.md.
 FINE_TUNING_RATE_SHIFT = 9
 
@@ -234,9 +237,10 @@ def _add_model_settings(training: TrainingSettings, settings: dict[str, int]) ->
         | training.program_settings
         | settings
     )
-    min_stripe_count = -(
-        -Dimensions(**{name: settings[name] for name in SETTINGS}).parameter_count
-        // MAX_STRIPE_PARAMETERS
+    parameter_count = Dimensions(**{name: settings[name] for name in SETTINGS}).parameter_count
+    min_stripe_count = max(
+        min(-(-parameter_count // SMALL_STRIPE_PARAMETERS), MAX_SMALL_STRIPE_COUNT),
+        -(-parameter_count // MAX_STRIPE_PARAMETERS),
     )
     return replace(
         training,

@@ -71,7 +71,11 @@ class Restoration:
         last_round = state.manifest.policy.last_round
         return replace(
             settings,
-            cluster=replace(settings.cluster, first_port=first_port),
+            cluster=replace(
+                settings.cluster,
+                first_port=first_port,
+                aggregator_count=state.manifest.aggregator_count,
+            ),
             rounds=replace(
                 settings.rounds, last_round=last_round and max(1, last_round - round_number)
             ),
