@@ -5,13 +5,15 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.client.auditor import Auditor
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.client.context import ParticipantSettings
+from roundledger.client.host import Host
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.concurrency import TaskScope
-from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol.api.participation import AuditTask, Duties
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Slot
 from roundledger.training.execution import Progress
@@ -90,6 +92,25 @@ def test_urgent_audit_starts_however_many_are_suspended():
 
     assert SimulatedLoop().run(assign_ever_more_urgent_audits()) == {1, 2, 3, 4}
     assert started_rounds == [6, 5, 4, 3, 2, 1]
+
+
+def test_slot_that_closes_before_it_is_computed_delays_no_audit():
+    loop, engine, task = SimulatedLoop(), ComputeEngine(), build_task(1)
+    context = Mock(participant_index=0, retry_computation=lambda _: asyncio.Event().wait())
+    assignment = Mock(round_number=2, base_digest=bytes(32), remaining_ms=10_000)
+    duties = Duties(Mock(), 0, assignment, (0,), (), (), 0, 0, False, False, False, None)
+
+    async def run_round():
+        async with TaskScope() as scope:
+            host = Host(context, DevicePriorities(engine, 0, 10_000), LoadPriorities(), scope)
+            host.update_duties(duties)
+            await asyncio.sleep(1)
+            host.update_duties(replace(duties, open_slots=()))
+            async with asyncio.timeout(1):
+                job = ComputeJob(Purpose.AUDIT, task.header.body.slot)
+                await engine.run_computation(job, (step for step in ()))
+
+    loop.run(run_round())
 
 
 def create_priorities(compute_seconds=2):

@@ -142,6 +142,8 @@ class Host:
                 asyncio.get_running_loop().call_later(UPLOAD_GRACE_MS / 1000, job.task.cancel)
             elif job.task:
                 job.task.cancel()
+                if not (self._jobs or job.execution):
+                    self._priorities.release_slot()
 
     async def _run_job(self, job: _Job) -> None:
         emit_event = self._context.emit_event

@@ -82,6 +82,10 @@ class DevicePriorities:
             self._urgency_timer = loop.call_at(urgency_time, self._expire_slack)
         self._engine.reserve_device(start_time, deadline_time)
 
+    def release_slot(self) -> None:
+        """End the reservation of a slot that was closed before its computation ended."""
+        self._engine.cancel_reservation()
+
     def expect_slot(self, opening_time: float) -> None:
         """Keep a long step of an audit from delaying the slot of the round that opens next."""
         start_time = self._find_latest_start(opening_time + self.round_seconds)
