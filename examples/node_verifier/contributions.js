@@ -53,6 +53,14 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
     rollBack(logIndex, isConvicted, isFalse);
   }
 
+  function pardonParticipants(indexes, logIndex) {
+    const listed = periods?.filter(([, , pardonIndex]) => pardonIndex === logIndex);
+    for (const index of listed?.map(([index]) => index) ?? indexes) {
+      convicted.delete(index);
+      auditsByDigest.forEach(({ auditorIndexes }) => auditorIndexes.delete(index));
+    }
+  }
+
   const handlersByTag = {
     open([number], logIndex) {
       if (number !== head + 1) return;
@@ -90,13 +98,8 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
       finalRounds.push(sorted.map(([, { header }]) => hashHeader(header)));
       rounds.delete(number);
     },
-    order([[[, [, indexes]]]], logIndex) {
-      const listed = periods?.filter(([, , pardonIndex]) => pardonIndex === logIndex);
-      for (const index of listed?.map(([index]) => index) ?? (pardonIndexes.has(logIndex) ? indexes : [])) {
-        convicted.delete(index);
-        auditsByDigest.forEach(({ auditorIndexes }) => auditorIndexes.delete(index));
-      }
-    },
+    order: ([[[, [, indexes]]]], logIndex) => pardonParticipants(pardonIndexes.has(logIndex) ? indexes : [], logIndex),
+    start_probation: (_, logIndex) => pardonParticipants([], logIndex),
     // A related run's verdict convicts at one of these three, which only `periods` tells.
     report: (_, logIndex) => convictParticipants([], logIndex),
     closing: (_, logIndex) => convictParticipants([], logIndex),

@@ -10,6 +10,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.verify.export_convictions import build_conviction_list, write_convictions
+from tests.audits.test_probation import FAULTY, create_script, run_audited_round, start_probation
 from tests.compatibility.generate_version2_ledgers import RandomScript
 from tests.integration.test_node_verifier import run_node
 from tests.replica.test_related_runs import export_successor
@@ -72,6 +73,19 @@ def test_header_that_a_variation_overtook_is_not_final(run_node, tmp_path):
     compare_final_headers(run_node, tmp_path, script)
 
 
+def test_headers_of_a_key_on_probation_are_final(run_node, tmp_path):
+    script = create_script()
+    start_probation(script)
+    assert FAULTY in run_audited_round(script)
+    compare_final_headers(run_node, tmp_path, script)
+
+
+def find_header(script, contribution):
+    entry = decode(script.encoded_entries[contribution.accept_index - 1], entries.Entry)
+    headers = (item.body for item in entry.command.headers)
+    return next(item for item in headers if item.slot.host_index == contribution.host_index)
+
+
 def compare_final_headers(run_node, tmp_path, script):
     state = script.state
     inputs = (state.run_id, state.manifest.initial_checkpoint, script.encoded_entries)
@@ -79,7 +93,7 @@ def compare_final_headers(run_node, tmp_path, script):
     write_convictions(SimpleNamespace(root=tmp_path), build_conviction_list(state))
     result = run_node("--input-type=module", "--eval", PROGRAM, tmp_path)
     assert result.stdout.split() == [
-        hash_header(state.run_id, script.headers[item.accept_index, item.host_index].body).hex()
+        hash_header(state.run_id, find_header(script, item)).hex()
         for final_round in script.final_rounds
         for item in final_round.contributions
     ], result.stderr
