@@ -125,11 +125,14 @@ async def test_versions_that_a_bucket_keeps_are_reported_and_delay_nothing():
 
     cluster.archive.delete_object = keep_versions
     await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_until_archived()
     summary, *others = cluster.replica.round_replies[1]
     cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *others
     cluster.restart_nodes()
     await asyncio.sleep(60)
-    assert cluster.list_problems(0) == ["archive_keeps_versions"]
+    assert {*itertools.chain(*map(cluster.list_problems, cluster.nodes))} == {
+        "archive_keeps_versions"
+    }
     assert not sum_metric(cluster, "unarchived_final_rounds")
 
 

@@ -12,7 +12,7 @@ from roundledger.server.aggregator.store.catalog import (
     INCOMPLETE_STATES,
     RoundState,
 )
-from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import decode_sum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_parities import delete_objects, remove_data, replace_member
@@ -61,7 +61,7 @@ async def check_replay_inputs_after_loss(cluster):
             with pytest.raises(NotFoundError, match="sum remains"):
                 await cluster.check_updates(index, 1)
             data = (await cluster.call(index, GET_SUM, ObjectRead(0, 1, digest))).data
-            stripe_sum = StripeSum.from_buffer(cluster.recipe, 0, data, host_count)
+            stripe_sum = decode_sum(cluster.recipe, 0, data, host_count)
             assert stripe_sum.compute_digest() == digest
 
 

@@ -14,7 +14,7 @@ from roundledger.server.aggregator.store.catalog import (
     RoundState,
 )
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
-from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import decode_sum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions, sum_metric
 from tests.simulation.loop import wait_until
@@ -40,7 +40,7 @@ async def check_pruned_round(cluster, round_number):
         reply = await cluster.call(
             index, stripes.GET_SUM, stripes.ObjectRead(0, round_number, digest)
         )
-        stripe_sum = StripeSum.from_buffer(cluster.recipe, 0, reply.data, commit.contribution_count)
+        stripe_sum = decode_sum(cluster.recipe, 0, reply.data, commit.contribution_count)
         assert stripe_sum.compute_digest() == digest
 
 

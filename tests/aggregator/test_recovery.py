@@ -218,9 +218,9 @@ def test_a_directory_of_version_1_is_relabelled_and_a_later_one_is_refused():
     disk = MemoryDisk()
     write_snapshot(disk, "format", encode([1]))
     check_format(disk)
-    assert read_snapshot(disk, "format") == encode([3])
-    write_snapshot(disk, "format", encode([4]))
-    with pytest.raises(ConfigurationError, match="format version 4; this release"):
+    assert read_snapshot(disk, "format") == encode([4])
+    write_snapshot(disk, "format", encode([5]))
+    with pytest.raises(ConfigurationError, match="format version 5; this release"):
         check_format(disk)
 
 

@@ -94,7 +94,7 @@ async def test_one_member_uploads_each_block_once():
     cluster.restart_nodes()
     await asyncio.sleep(60)
     written_keys = [key for key in cluster.backup_bucket.written_keys if "receipt" not in key]
-    assert written_keys == list_block_keys(cluster)
+    assert sorted(written_keys) == list_block_keys(cluster)
 
 
 @run_simulated

@@ -123,6 +123,8 @@ def draw_backup_policy(configuration, random):
     settings = replace(
         configuration.aggregator_settings, is_archive_replicated=policy == "replicated"
     )
+    if settings.retention_rounds:
+        settings = replace(settings, archive_sums=random.random() < 0.6)
     return dataclasses.replace(
         configuration, has_backup_archive=policy == "second_bucket", aggregator_settings=settings
     )

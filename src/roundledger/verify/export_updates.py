@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from io import BytesIO
 from itertools import islice, product
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -21,6 +22,7 @@ from roundledger.protocol.api.stripes import (
     WholeObjectRange,
 )
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.merkle import compute_merkle_root
@@ -28,11 +30,11 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.layout import get_update_bytes
+from roundledger.training.sum_coding import decode_sum
 from roundledger.verify.export_directory import (
     SUMS_MARKER,
     ExportDirectory,
     get_max_sum_bytes,
-    read_sum_file,
     sum_update_file,
 )
 
@@ -146,12 +148,22 @@ class UpdateExporter:
                 transport=transport,
             )
             total_bytes = min(probe.total_bytes, get_max_sum_bytes(recipe, stripe_index))
-            with suppress(VerificationError), replace_file(path) as target:
-                with target.open("wb") as file:
-                    await self.download_ranges(file, GET_SUM, request, total_bytes, rotation)
-                await asyncio.to_thread(read_sum_file, target, recipe, commit, stripe_index)
-                return None
+            file = BytesIO()
+            with suppress(VerificationError):
+                await self.download_ranges(file, GET_SUM, request, total_bytes, rotation)
+                return await asyncio.to_thread(
+                    self._write_sum, commit, stripe_index, file.getbuffer()
+                )
         raise VerificationError(f"no aggregator sent the committed sum for {path}")
+
+    def _write_sum(self, commit: CommittedRound, stripe_index: int, data: Buffer) -> None:
+        """An export holds plain integers, which any verifier can read."""
+        recipe, count = self._manifest.recipe, commit.contribution_count
+        stripe_sum = decode_sum(recipe, stripe_index, data, count)
+        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
+            raise VerificationError("it is not the committed aggregate")
+        path = self._directory.get_sum_path(commit.round_number, stripe_index)
+        write_file(path, stripe_sum.to_buffer())
 
     async def _ensure_updates(
         self, commit: CommittedRound, update_digests: Sequence[Digest]

@@ -26,6 +26,7 @@ from roundledger.protocol.replies import (
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP
 from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import encode_sum
 from roundledger.verify.certificates import verify_certificate
 from tests.simulation.checkers import require_condition, require_equal
 
@@ -118,7 +119,7 @@ class ReplyChecker:
             stripe_sum, headers = StripeSum(recipe, index), self._find_committed_headers(request)
             payloads = [self._oracle.list_payloads(item)[index] for item in headers]
             stripe_sum.add_payloads(payloads)
-            is_exact = reply.data == stripe_sum.to_buffer()[request.offset :][: request.max_bytes]
+            is_exact = reply.data == encode_sum(stripe_sum)[request.offset :][: request.max_bytes]
             if endpoint is FETCH_BACKUP:
                 is_exact |= reply.data == b"".join(payloads)[request.offset :][: request.max_bytes]
             require_condition(is_exact, "P3", "%s got another sum than was committed", request)

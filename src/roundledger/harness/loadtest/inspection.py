@@ -17,6 +17,7 @@ from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.protocol.rpc import Transport
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
+from roundledger.training.sum_coding import decode_sum
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.export_updates import UPDATES_RANGE_BYTES
 
@@ -112,7 +113,7 @@ async def _compare_sum(
         request = ObjectRead(*target, offset=len(data), max_bytes=UPDATES_RANGE_BYTES)
         reply = await session.call([name], GET_SUM, request)
         data, total_bytes = data + reply.data, reply.total_bytes
-    stripe_sum = StripeSum.from_buffer(recipe, stripe_index, data, commit.contribution_count)
+    stripe_sum = decode_sum(recipe, stripe_index, data, commit.contribution_count)
     _check_sum(stripe_sum, commit, stripe_index)
 
 

@@ -61,8 +61,14 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # nearly all growth of storage, but their replay then takes a re-execution, so it is off by
     # default. Set it if storage costs more than that. See journal/aggregator-retention.md.
     retention_rounds: Positive | None = None
+    # Uploads a round only after retention, so that the archive gets its sum and never its updates.
+    # `init` sets this and `retention_rounds` for a large, fully audited run with an archive, unless
+    # it is false. See journal/compact-sums.md.
+    archive_sums: bool | None = None
 
     def __post_init__(self) -> None:
+        if self.archive_sums and not self.retention_rounds:
+            raise ValueError("archive_sums needs retention_rounds")
         if not (second := self.backup_archive):
             return
         if not (self.archive and self.keep_backups):

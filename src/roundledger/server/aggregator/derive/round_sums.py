@@ -84,9 +84,7 @@ class RoundSums:
     async def reconcile_files(self) -> None:
         """Keep a sum for each round after the snapshot from which a rollback would replay."""
         store, files = self._store, self._states.sums
-        first_round = self._states.get_final_snapshot_round() + 1
-        for number in [number for number in files.seal_indexes if number < first_round]:
-            await files.delete_sum(number)
+        await files.delete_sums_before(self._states.get_final_snapshot_round() + 1)
         if commit := self._find_unstored_commit():
             await self._pacer.wait_for_distribution()
             async with self._pacer.schedule_bulk_step():

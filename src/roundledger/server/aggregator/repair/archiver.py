@@ -16,7 +16,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.backups import store_backup
+from roundledger.server.aggregator.repair.backups import back_up_stored_sum, store_backup
 from roundledger.server.aggregator.repair.content_checks import (
     has_committed_sum,
     verify_local_content,
@@ -24,6 +24,7 @@ from roundledger.server.aggregator.repair.content_checks import (
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
+from roundledger.server.aggregator.repair.upload_schedule import UploadSchedule
 from roundledger.server.aggregator.store.archive import (
     MAX_CONCURRENT_OBJECTS,
     ObjectInfo,
@@ -40,6 +41,7 @@ from roundledger.server.aggregator.store.archived_rounds import (
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
     RoundState,
+    RoundTask,
 )
 from roundledger.server.aggregator.store.durability import (
     TICK_MS,
@@ -67,9 +69,6 @@ POLL_INTERVAL_MS = 1_000
 MAX_AWAITED_ROUNDS = 32
 # A small round is a chain of requests, which these rounds overlap.
 MAX_CONCURRENT_ROUNDS = 4
-# The node reports `archive_behind` once a round has awaited its upload for both of these.
-MIN_REPORTED_LAG_MS = 120_000
-REPORTED_LAG_ROUNDS = 4
 
 
 @dataclass
@@ -117,12 +116,17 @@ class Archiver:
         self._problems = problems
         # By round number.
         self._copies: dict[int, _RoundCopy] = {}
-        # The same for the rounds that are not copied yet: since when they are due.
-        self._due_times: dict[int, int] = {}
+        self._schedule = UploadSchedule(store, problems)
         self._has_complete_copy = asyncio.Event()
         # Separate repairs keep an upload to a slow store from delaying comparisons or deletions.
         settings = store.stripe.settings
         self.repairs = [
+            Repair(
+                RepairPriority.NORMAL,
+                partial(store.catalog.get_task_rounds, RoundTask.BACK_UP_SUM),
+                partial(back_up_stored_sum, store, states.sums, pacer),
+                RetrySchedule(settings),
+            ),
             Repair(
                 RepairPriority.NORMAL,
                 partial(self._list_uncopied_rounds, is_uploader=True),
@@ -168,6 +172,7 @@ class Archiver:
             number
             for number in self._store.catalog.list_rounds(RoundState.UNARCHIVED)
             if not self._is_copied(number) and (self._peers.get_rank(number) == 0) == is_uploader
+            if self._schedule.is_due(number)
         ]
 
     async def _extend_copy(self, number: int) -> None:
@@ -181,30 +186,11 @@ class Archiver:
                     copy = self._copies[number] = _RoundCopy(index, get_monotonic_ms())
                 await self._copy_round(copy)
 
-    def _report_backlog(self) -> None:
-        store, now_ms = self._store, get_monotonic_ms()
-        self._due_times = {
-            number: self._due_times.get(number, now_ms)
-            for number in store.catalog.list_rounds(RoundState.UNARCHIVED)
-            if not self._is_copied(number)
-        }
-        lag_ms = now_ms - min(self._due_times.values(), default=now_ms)
-        subject = store.stripe.directory
-        if lag_ms > max(
-            MIN_REPORTED_LAG_MS, REPORTED_LAG_ROUNDS * store.ledger.state.policy.round_ms
-        ):
-            message = (
-                f"{len(self._due_times)} final rounds of {subject} await their upload, the "
-                f"oldest for {lag_ms // 1000} s; the disk fills until the archive catches up"
-            )
-            self._problems.report_problem("archive_behind", message, subject=subject)
-        else:
-            self._problems.clear_problem("archive_behind", subject=subject)
-
     def _list_aged_rounds(self) -> list[int]:
         for number in [number for number in self._copies if not self._is_due(number)]:
             del self._copies[number]
-        self._report_backlog()
+        numbers = self._store.catalog.list_rounds(RoundState.UNARCHIVED)
+        self._schedule.review_rounds(item for item in numbers if not self._is_copied(item))
         min_age_ms = compute_min_age_ms(self._store.stripe.settings.archive_durability_ms)
         return [
             number

@@ -13,6 +13,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP, BackupRead
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.scrubber import (
     wait_for_rate_limit,
@@ -30,8 +31,11 @@ from roundledger.server.aggregator.store.final_index import (
 )
 from roundledger.server.aggregator.store.space import EVICTION_MARGIN_ROUNDS, SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError, StorageError
+from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import encode_sum
 
 
 async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -121,13 +125,10 @@ async def has_second_copy(store: StripeStore, commit: StripeCommit) -> bool:
 async def open_backup_content(store: StripeStore, index: FinalIndex) -> RangeReader:
     """Return a reader of the round's backup, which is computed from what `index` names."""
     commit, total_bytes = index.commit, index.count_content_bytes(store.stripe.payload_bytes)
-    sum_data = None
     if store.backups.uses_sum(commit) and index.location not in SUM_LOCATIONS:
-        sum_data = await asyncio.to_thread((await store.compute_sum(commit)).to_buffer)
+        return await _open_sum(await store.compute_sum(commit))
 
     async def read_range(start: int, stop: int) -> ByteRange:
-        if sum_data is not None:
-            return ByteRange(sum_data[start:stop], len(sum_data))
         data = await store.history.read_content(index, start, min(stop, total_bytes))
         return ByteRange(memoryview(data), total_bytes)
 
@@ -161,6 +162,33 @@ async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
                 if not store.catalog.is_incomplete(number):
                     return True
     return False
+
+
+async def _open_sum(stripe_sum: StripeSum) -> RangeReader:
+    data = memoryview(await asyncio.to_thread(encode_sum, stripe_sum))
+
+    async def read_range(start: int, stop: int) -> ByteRange:
+        return ByteRange(data[start:stop], len(data))
+
+    return read_range
+
+
+async def back_up_stored_sum(
+    store: StripeStore, sums: SumStore, pacer: BulkPacer, round_number: int
+) -> None:
+    """Use the sum that was kept for rollbacks. Without it, the updates are added again later."""
+    try:
+        async with pacer.schedule_bulk_step(), store.history.lock_round(round_number):
+            commit = (await store.history.read_index(round_number)).commit
+            if sums.holds(commit) and not await store.backups.has_backup(commit):
+                _allocate_backup(store, commit)
+                if stored := await sums.load_sum(round_number):
+                    read_range = await _open_sum(stored.stripe_sum)
+                    del stored
+                    await store.backups.write_backup(commit, read_range)
+    finally:
+        store.catalog.finish_task(round_number, RoundTask.BACK_UP_SUM)
+        store.changes.notify()
 
 
 async def check_backup(store: StripeStore, round_number: int) -> None:

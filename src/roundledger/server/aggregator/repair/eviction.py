@@ -15,6 +15,7 @@ from roundledger.server.aggregator.repair.backups import (
     has_second_copy,
     may_evict_backups,
 )
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.space import EVICTION_MARGIN_ROUNDS
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError, RetrySchedule
@@ -129,6 +130,8 @@ class BackupEvictor:
         if store.catalog.is_incomplete(number):
             return False
         index = await store.history.read_index(number)
+        if candidate.is_backup and index.location in LOCAL_LOCATIONS:
+            return False  # The deletion of the local copy relies on it.
         if candidate.is_backup and not await has_second_copy(store, index.commit):
             raise UnavailableError(f"the backup_archive has yet to get round {number}")
         if not await has_intact_blocks(store, index):

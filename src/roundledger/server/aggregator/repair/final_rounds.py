@@ -126,6 +126,8 @@ class FinalRoundRepairer:
                 events[number] = RoundEvent.FILES_MISSING
             elif is_local and store.archive:
                 events[number] = RoundEvent.UPLOAD_NEEDED
+                if store.stripe.settings.archive_sums:
+                    store.catalog.request_task(number, RoundTask.PRUNE)
         store.catalog.load_rounds(final_round, events)
 
     async def _needs_no_file(self, round_number: int, names: set[str]) -> bool:
@@ -213,7 +215,11 @@ class FinalRoundRepairer:
         store.catalog.apply_event(round_number, RoundEvent.FILES_COMPLETED)
         if store.archive and index.location in LOCAL_LOCATIONS:
             store.catalog.apply_event(round_number, RoundEvent.UPLOAD_NEEDED)
-        if retention_rounds and round_number <= store.catalog.listed_round - retention_rounds:
+        has_sum = index.location in UPDATE_LOCATIONS and store.backups.uses_sum(index.commit)
+        if has_sum and store.archive and store.stripe.settings.keep_backups:
+            store.catalog.request_task(round_number, RoundTask.BACK_UP_SUM)
+        is_old = retention_rounds and round_number <= store.catalog.listed_round - retention_rounds
+        if is_old or (has_sum and store.stripe.settings.archive_sums):
             store.catalog.request_task(round_number, RoundTask.PRUNE)
 
     async def _complete_round(self, round_number: int, temporary_name: str) -> FinalIndex:

@@ -12,7 +12,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.parities import store_parity
-from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.repair.pruned_sums import copy_backup_sum, find_sum, write_sum
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.store.catalog import (
     RoundEvent,
@@ -41,7 +41,11 @@ class Pruner:
             store.catalog.request_task(number, RoundTask.PRUNE)
         self._listed_round = max(self._listed_round, last_round)
         numbers = store.catalog.get_task_rounds(RoundTask.PRUNE)
-        return [number for number in numbers if not store.catalog.is_incomplete(number)]
+        return [
+            number
+            for number in numbers
+            if number <= last_round and not store.catalog.is_incomplete(number)
+        ]
 
     async def _examine_round(self, number: int) -> None:
         store, history = self._store, self._store.history
@@ -99,6 +103,8 @@ class Pruner:
 
     async def _store_sum(self, index: FinalIndex) -> FinalIndex:
         store, commit = self._store, index.commit
+        if copied := await copy_backup_sum(store, commit):
+            return copied
         is_archived = index.location is Location.ARCHIVED
         stripe_sum = await find_sum(store, self._peers, commit) if is_archived else None
         try:

@@ -131,7 +131,10 @@ class ArchivedRounds:
         block_indexes = range(self.count_blocks(FinalIndex(commit, Location.ARCHIVED)))
         names = (format_block_name(Location.ARCHIVED, item) for item in block_indexes)
         keys = [self.format_key(commit.round_number, name) for name in names]
-        await map_objects(self.client.delete_object, keys)
+        # With `archive_sums` they were never uploaded. The first block is deleted last.
+        if any(await map_objects(self.client.inspect_object, keys[:1] + keys[-1:])):
+            for part in keys[1:], keys[:1]:
+                await map_objects(self.client.delete_object, part)
 
     async def find_delta(self, round_number: int, digest: Digest) -> bytes | None:
         key = self.format_key(round_number, format_delta_name(digest))

@@ -57,6 +57,8 @@ class RoundTask(Enum):
 
     # It lacks an abandoned delta or a struck update of which no copy was found.
     RECOMPUTE_PARTS = auto()
+    # Its stored sum stays until its backup has been written from that.
+    BACK_UP_SUM = auto()
     # Retention has yet to decide about its updates.
     PRUNE = auto()
     # The second bucket may lack its backup.

@@ -9,11 +9,12 @@ from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
 FORMAT_FILE_NAME = "format"
+_EARLIER_LABELS = [encode([version]) for version in (1, 2, 3)]
 
 
 class _Format(Record, frozen=True):
     # The version of every file in an aggregator's directory. docs/storage.md describes them.
-    format_version: Literal[3]
+    format_version: Literal[4]
 
 
 def check_format(disk: Disk) -> None:
@@ -22,13 +23,13 @@ def check_format(disk: Disk) -> None:
     Every file of an earlier version is valid, so the migration changes only the label.
     """
     if not has_current_format(disk):
-        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(3)))
+        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(4)))
 
 
 def has_current_format(disk: Disk) -> bool:
     """Write nothing, and raise `FormatVersionError` if a later release wrote the directory."""
     with suppress(DamagedRecordError):
-        if (label := read_snapshot(disk, FORMAT_FILE_NAME)) not in (encode([1]), encode([2])):
+        if (label := read_snapshot(disk, FORMAT_FILE_NAME)) not in _EARLIER_LABELS:
             check_encoded_version("the data directory", label, _Format)
             return True
     return False

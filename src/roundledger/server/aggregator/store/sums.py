@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
+from roundledger.server.aggregator.store.catalog import RoundTask
 from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -17,6 +18,8 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import StripeSum
 
+# Coverage audits can finalize this many rounds at once.
+MAX_AWAITING_SUM_COUNT = 16
 _SUM_NAME = re.compile(r"([0-9]+)-([0-9]+)\.sum")
 
 
@@ -83,6 +86,23 @@ class SumStore:
             self._store.catalog.record_gap(round_number)
             await self.delete_sum(round_number)
         return None
+
+    async def delete_sums_before(self, first_round: int) -> None:
+        """A sum that awaits its backup stays, which saves adding the round's updates again."""
+        for number in [number for number in self.seal_indexes if number < first_round]:
+            if not self._awaits_backup(number):
+                await self.delete_sum(number)
+
+    def _awaits_backup(self, round_number: int) -> bool:
+        store, catalog = self._store, self._store.catalog
+        if not (store.archive and store.space.can_open_round()):
+            return False
+        is_recent = round_number > store.ledger.state.final_round - MAX_AWAITING_SUM_COUNT
+        return is_recent and (
+            round_number > catalog.listed_round
+            or catalog.is_incomplete(round_number)
+            or round_number in catalog.get_task_rounds(RoundTask.BACK_UP_SUM)
+        )
 
     async def delete_sum(self, round_number: int) -> None:
         if (seal_index := self.seal_indexes.pop(round_number, None)) is not None:

@@ -23,6 +23,7 @@ from roundledger.server.aggregator.store.records import (
 )
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import decode_sum
 
 
 def verify_update(
@@ -70,7 +71,7 @@ async def verify_delta(round_number: int, digest: Digest, delta: Buffer) -> Stor
 
 
 def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
-    stripe_sum = StripeSum.from_buffer(stripe.recipe, stripe.index, data, commit.update_count)
+    stripe_sum = decode_sum(stripe.recipe, stripe.index, data, commit.update_count)
     if stripe_sum.compute_digest() != commit.result.aggregate:
         raise VerificationError(f"the sum of round {commit.round_number} has another digest")
     return stripe_sum

@@ -1,0 +1,126 @@
+"""With `archive_sums`, the archive gets a round's compact sum and never its updates."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.training.sum_coding import MAGIC
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_archive_losses import refuse_reexecutions
+from tests.aggregator.test_pruned_sums import check_pruned_round, run_verified_rounds
+from tests.ledger.script import POLICY
+
+HOST_COUNT, PARAMETER_COUNT, RETENTION_ROUNDS = 8, 8192, 2
+ROUND_SECONDS = 5
+
+
+async def start_cluster(**settings):
+    settings = {"retention_rounds": RETENTION_ROUNDS, "archive_sums": True} | settings
+    policy = replace(POLICY, round_ms=1000 * ROUND_SECONDS)
+    archive = create_archive()
+    return await Cluster(
+        HOST_COUNT, PARAMETER_COUNT, archive=archive, policy=policy, **settings
+    ).start()
+
+
+async def run_paced_rounds(cluster, round_count):
+    for _ in range(round_count):
+        await run_verified_rounds(cluster, 1)
+        await asyncio.sleep(ROUND_SECONDS)
+
+
+def list_uploaded_rounds(cluster, block_name):
+    keys = [key for key in cluster.archive.written_keys if key.endswith(f"/{block_name}")]
+    return sorted(int(key.split("/")[2]) for key in keys)
+
+
+@run_simulated
+async def test_updates_are_served_until_retention_and_only_their_sum_is_uploaded():
+    cluster = await start_cluster()
+    await run_paced_rounds(cluster, 6)
+    assert list_uploaded_rounds(cluster, "sum-000000") == [1, 2, 3, 4]
+    assert not list_uploaded_rounds(cluster, "000000")
+    sums = [data for key, data in cluster.archive.objects.items() if "/sum-" in key]
+    assert all(data.startswith(MAGIC) for data in sums)
+    for round_number in 5, 6:
+        await cluster.check_updates(0, round_number)
+    await check_pruned_round(cluster, 4)
+    assert not cluster.list_problems(0)
+
+
+@run_simulated
+async def test_a_restart_does_not_upload_the_waiting_updates():
+    cluster = await start_cluster()
+    await run_paced_rounds(cluster, 2)
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
+    await run_paced_rounds(cluster, 2)
+    assert list_uploaded_rounds(cluster, "sum-000000") == [1, 2]
+    assert not list_uploaded_rounds(cluster, "000000")
+
+
+@pytest.mark.parametrize("is_disk_short", [False, True])
+@run_simulated
+async def test_the_last_rounds_of_a_run_that_stands_still_are_archived_whole(is_disk_short):
+    cluster = await start_cluster()
+    await run_paced_rounds(cluster, 3)
+    for disk in cluster.disks if is_disk_short else ():
+        disk.get_free_bytes = lambda: 0
+    await asyncio.sleep(10 if is_disk_short else 300)
+    assert list_uploaded_rounds(cluster, "000000") == [2, 3]
+    assert not any(map(cluster.count_local_rounds, cluster.indexes))
+    for disk in cluster.disks:
+        vars(disk).pop("get_free_bytes", None)
+    await asyncio.sleep(1)
+    await run_paced_rounds(cluster, 3)
+    await asyncio.sleep(10)
+    assert not any(key.endswith("/000000") for key in cluster.archive.objects)
+
+
+@run_simulated
+async def test_a_round_that_was_not_fully_reexecuted_keeps_its_updates():
+    cluster = await start_cluster()
+    await cluster.run_rounds(1, is_finalized=True)
+    await run_paced_rounds(cluster, 3)
+    assert list_uploaded_rounds(cluster, "000000") == [1]
+    await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_a_lost_group_rebuilds_missed_fakes_from_the_archived_sums():
+    cluster = await start_cluster()
+    await run_paced_rounds(cluster, 1)
+    fakes = set(cluster.payloads)
+    await run_paced_rounds(cluster, 3)
+    requested = refuse_reexecutions(cluster, ())
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await cluster.wait_until_ready()
+    await check_pruned_round(cluster, 1)
+    assert fakes.isdisjoint(header.body.update_digest for header in requested)
+    await run_paced_rounds(cluster, 1)
+
+
+@pytest.mark.parametrize("archive_sums", [False, True])
+@run_simulated
+async def test_backups_and_retention_reuse_the_stored_sum(monkeypatch, archive_sums):
+    added_rounds, compute_sum = [], StripeStore.compute_sum
+
+    def record_addition(store, commit):
+        added_rounds.append(commit.round_number)
+        return compute_sum(store, commit)
+
+    cluster = await start_cluster(archive_sums=archive_sums)
+    finalize_rounds = cluster.finalize_rounds
+
+    async def finalize_after_window():
+        await asyncio.sleep(1)
+        await finalize_rounds()
+
+    cluster.finalize_rounds = finalize_after_window
+    monkeypatch.setattr(StripeStore, "compute_sum", record_addition)
+    await run_paced_rounds(cluster, 4)
+    await asyncio.sleep(300)
+    assert len(cluster.list_files(0, ".backup")) == 4
+    assert not added_rounds and not cluster.list_files(0, "sums/")
