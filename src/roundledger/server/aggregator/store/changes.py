@@ -9,7 +9,7 @@ from collections.abc import Callable
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
 from roundledger.protocol.draws import DrawAudits, UpdateAuditors
-from roundledger.server.aggregator.tasks import BACKGROUND_PAUSE_MS, ChangeSignal
+from roundledger.server.aggregator.tasks import ChangeSignal
 
 ROUTINE_DELAYS_PER_ROUND = 90
 MAX_ROUTINE_DELAY_MS = 1_000
@@ -53,7 +53,7 @@ class StripeChanges(ChangeSignal):
     def notify_routine(self) -> None:
         """Announce a stored object, or entries for which `is_routine_command` holds."""
         super().notify()
-        if (delay_ms := self._get_delay_ms()) <= BACKGROUND_PAUSE_MS:
+        if not (delay_ms := self._get_delay_ms()):
             self._notify_background()
         elif self._timer is None:
             loop = asyncio.get_running_loop()
