@@ -61,6 +61,7 @@ def parse_options() -> argparse.Namespace:
     add("--late-joiner", action="store_true", help="add a host without weights in round 2")
     add("--servers", nargs="+", default=[], help="the server machines' names or addresses")
     add("--referee", help="a machine for the referee; default: referees share the servers")
+    add("--retention-rounds", type=int, help="archive only sums, after this many rounds")
     add("--archives", nargs="+", type=Path, default=[], help="TOML files of archive settings")
     add("--machine", help="this machine's entry of --servers")
     add("--share", nargs=2, type=int, default=(0, 1), metavar=("INDEX", "COUNT"))

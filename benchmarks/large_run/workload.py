@@ -112,7 +112,7 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
     )
     owner = create_run(path, settings)
     if archives := [read_settings(file, ArchiveSettings) for file in options.archives]:
-        _assign_archives(owner, archives)
+        _assign_archives(owner, archives, options.retention_rounds)
     return owner
 
 
@@ -133,12 +133,20 @@ def _build_round_settings(options: argparse.Namespace) -> RoundSettings:
     )
 
 
-def _assign_archives(owner: Owner, archives: list[ArchiveSettings]) -> None:
+def _assign_archives(
+    owner: Owner, archives: list[ArchiveSettings], retention_rounds: int | None
+) -> None:
     """The groups are disjoint, so each can have an archive server of its own."""
     for index in range(owner.run.manifest.aggregator_count):
         directory = owner.directory.get_node_directory(NodeRole.AGGREGATOR.format_name(index))
         config, archive = directory.read_config(), archives[index // COPY_COUNT % len(archives)]
-        aggregator = replace(config.settings.aggregator, archive=archive)
+        aggregator = replace(
+            config.settings.aggregator,
+            archive=archive,
+            is_archive_replicated=True,
+            retention_rounds=retention_rounds,
+            archive_sums=bool(retention_rounds),
+        )
         directory.write_config(
             replace(config, settings=replace(config.settings, aggregator=aggregator))
         )

@@ -5,9 +5,15 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner import unsigned_run
+from roundledger.owner import archive_defaults
 from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RunSettings, TrainingSettings
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
@@ -18,11 +24,13 @@ ARCHIVE = ArchiveSettings("https://s3.example.org", "updates", "id", "secret")
 PARAMETER_COUNT = 1000
 
 
-def create_node_directory(path, **settings):
+def create_node_directory(path, audit_rate=1.0, **settings):
     run_settings = RunSettings(
         training=TrainingSettings(
             "synthetic", program_settings={"parameter_count": PARAMETER_COUNT}
         ),
+        rounds=RoundSettings(round_seconds=90),
+        audits=AuditSettings(audit_rate=audit_rate),
         cluster=ClusterSettings(beacon_length=4096),
         nodes=NodeSettings(aggregator=AggregatorSettings(**settings)),
     )
@@ -31,12 +39,29 @@ def create_node_directory(path, **settings):
 
 
 def test_a_large_run_with_an_archive_needs_a_second_copy(tmp_path, monkeypatch):
-    monkeypatch.setattr(unsigned_run, "LARGE_RUN_PARAMETER_COUNT", PARAMETER_COUNT)
+    monkeypatch.setattr(archive_defaults, "LARGE_RUN_PARAMETER_COUNT", PARAMETER_COUNT)
     with pytest.raises(ConfigurationError, match="backup_archive"):
         create_node_directory(tmp_path / "refused", archive=ARCHIVE)
     second = replace(ARCHIVE, bucket="backups")
     create_node_directory(tmp_path / "second", archive=ARCHIVE, backup_archive=second)
     create_node_directory(tmp_path / "declared", archive=ARCHIVE, is_archive_replicated=True)
+
+
+@pytest.mark.parametrize(
+    ("large_count", "options", "expected"),
+    [
+        (PARAMETER_COUNT, {}, (True, 7)),
+        (PARAMETER_COUNT, {"retention_rounds": 3}, (True, 3)),
+        (PARAMETER_COUNT, {"archive_sums": False}, (False, None)),
+        (PARAMETER_COUNT, {"audit_rate": 0.5}, (None, None)),
+        (PARAMETER_COUNT + 1, {}, (None, None)),
+    ],
+)
+def test_a_large_audited_run_archives_sums(tmp_path, monkeypatch, large_count, options, expected):
+    monkeypatch.setattr(archive_defaults, "LARGE_RUN_PARAMETER_COUNT", large_count)
+    options |= {"archive": ARCHIVE, "is_archive_replicated": True}
+    settings = create_node_directory(tmp_path, **options)[1].read_config().settings.aggregator
+    assert (settings.archive_sums, settings.retention_rounds) == expected
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])

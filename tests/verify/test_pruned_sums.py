@@ -9,6 +9,7 @@ from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ByteRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.training.sum_coding import encode_sum
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export, sum_update_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
@@ -70,7 +71,9 @@ def export_after_pruning(finished_run, root, pruned_stripes, has_sums=True):
             index, number = request.stripe_index, request.round_number
             count = cluster.observer.final_rounds[number - 1].commit.contribution_count
             path = complete.get_updates_path(number, index)
-            data = sum_update_file(path, run.manifest.recipe, index, count)[0].to_buffer()
+            data = memoryview(
+                encode_sum(sum_update_file(path, run.manifest.recipe, index, count)[0])
+            )
             return ByteRange(data[request.offset :][: request.max_bytes], len(data))
 
         session.transport.call = call_pruned_node
@@ -91,6 +94,16 @@ def test_round_with_a_pruned_fake_is_reproduced(colluded_run, tmp_path, pruned_s
         assert run_command("replay", tmp_path, *options).returncode == 3
     with pytest.raises(ReexecutionMismatchError, match="signed a false result"):
         replay_export(tmp_path, reexecute=True)
+
+
+def test_a_replay_from_sums_executes_nothing_and_says_so(colluded_run, tmp_path):
+    export_after_pruning(colluded_run, tmp_path, {0, 1})
+    expected, report = replay_export(tmp_path), replay_export(tmp_path, from_sums=True)
+    assert report.final_checkpoint_digest == expected.final_checkpoint_digest
+    assert (expected.unchecked_sum_count, report.unchecked_sum_count) == (0, ROUND_COUNT)
+    assert not (report.checked_counts["reexecuted_contributions"] or report.fakes)
+    output = run_command("replay", tmp_path, "--from-sums").stdout
+    assert f"Not checked: that the sums of {ROUND_COUNT} pruned rounds" in output
 
 
 def test_a_round_that_was_not_fully_audited_is_exported_only_with_its_sums(finished_run, tmp_path):

@@ -91,6 +91,9 @@ def replay_directory(
     reexecute: Annotated[
         bool, typer.Option("--reexecute", help="Also recompute every final contribution.")
     ] = False,
+    from_sums: Annotated[
+        bool, typer.Option("--from-sums", help="Do not recompute the updates of pruned rounds.")
+    ] = False,
     owner_key: OptionalOwnerKeyOption = None,
     checkpoint: Annotated[
         Path | None, typer.Option(help="A checkpoint from `fetch` that the history must give.")
@@ -111,6 +114,7 @@ def replay_directory(
             directory,
             None if owner_key is None else parse_owner_key(owner_key),
             reexecute=reexecute,
+            from_sums=from_sums,
             checkpoint=checkpoint,
             thread_count=threads or count_usable_cores(),
             report_progress=report_progress,
@@ -122,6 +126,11 @@ def replay_directory(
         )
     if not reexecute:
         lines.append("Not checked: that each contribution is correct (pass --reexecute).")
+    if count := report.unchecked_sum_count:
+        lines.append(
+            f"Not checked: that the sums of {count:,} pruned rounds are those of their signed "
+            "updates (omit --from-sums)."
+        )
     if count := report.unchecked_draw_count:
         lines.append(f"Not checked: {count:,} audit draws whose secret the ledger never reveals.")
     if report.has_renewed_beacon:

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from roundledger.network.certificates import RunAuthority
+from roundledger.owner.archive_defaults import choose_archive_content, declare_second_copy
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.inheritance import write_inheritance
@@ -21,7 +22,6 @@ from roundledger.protocol.beacon import SEGMENT_LENGTH, build_beacon_chain
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import (
     Manifest,
     ManifestExtensions,
@@ -33,7 +33,7 @@ from roundledger.protocol.manifest import (
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
-from roundledger.server.config import NodeConfig, NodeSettings, TlsSettings, write_manifest
+from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import write_file
@@ -45,29 +45,10 @@ from roundledger.training.aggregation import (
 )
 from roundledger.training.registry import load_program
 
-# From this size on, the backups of 90 s rounds grow by up to 190 GB a day.
-LARGE_RUN_PARAMETER_COUNT = 50_000_000
-
 
 def get_staged_shards_path(path: Path) -> Path:
     """Return where the shards of the new run in `path` are written before its other files."""
     return path / STAGING_NAME / RunDirectory(path).shards_path.name
-
-
-def _declare_second_copy(nodes: NodeSettings, recipe: RecipeV2) -> NodeSettings:
-    """A node.toml without `is_archive_replicated` would evict backups as release 0.3.0 did."""
-    settings = nodes.aggregator
-    has_second_copy = settings.backup_archive or settings.is_archive_replicated
-    is_large = recipe.parameter_count >= LARGE_RUN_PARAMETER_COUNT
-    if is_large and settings.archive and settings.keep_backups and not has_second_copy:
-        raise ConfigurationError(
-            f"with parameter_count={recipe.parameter_count:,}, the backups of archived rounds will "
-            "fill the aggregators' disks, and one is deleted only if a second copy exists. In "
-            "run.toml, add a [nodes.aggregator.backup_archive] table with another bucket, or set "
-            "is_archive_replicated = true under [nodes.aggregator] if the archive replicates itself"
-        )
-    is_replicated = bool(settings.is_archive_replicated)
-    return replace(nodes, aggregator=replace(settings, is_archive_replicated=is_replicated))
 
 
 class UnsignedRun:
@@ -82,7 +63,9 @@ class UnsignedRun:
     ) -> None:
         cluster = choose_aggregator_count(settings.cluster, recipe)
         self.placement = plan_placement(cluster, recipe.stripe_count)
-        self._settings = replace(settings, nodes=_declare_second_copy(settings.nodes, recipe))
+        # A successor keeps what its predecessor archived.
+        settings = settings if predecessor else choose_archive_content(settings, recipe)
+        self._settings = replace(settings, nodes=declare_second_copy(settings.nodes, recipe))
         self._predecessor = predecessor
         self._extensions = extensions
         self._owner_seed = predecessor.get_seed() if predecessor else generate_seed()

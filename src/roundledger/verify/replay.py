@@ -113,10 +113,12 @@ class ReplayReport:
     # owner's secret seed could show that the leader derived that chain instead of choosing it.
     has_renewed_beacon: bool
     ancestry: Ancestry
-    # The fakes in pruned rounds, which replay always re-executes.
+    # The fakes in pruned rounds, which replay re-executes unless it has `from_sums`.
     fakes: tuple[Mismatch, ...]
     # The slots of the verdicts that it could not repeat, because their abandoned base is lost.
     unchecked_verdict_slots: tuple[Slot, ...]
+    # With `from_sums`: the pruned rounds whose sums were not compared with their signed updates.
+    unchecked_sum_count: int = 0
 
 
 def replay_export(
@@ -124,6 +126,7 @@ def replay_export(
     owner_key: PublicKey | str | None = None,
     *,
     reexecute: bool = False,
+    from_sums: bool = False,
     checkpoint: Path | str | None = None,
     thread_count: int = 1,
     report_progress: ProgressCallback = ignore_progress,
@@ -132,22 +135,25 @@ def replay_export(
 
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
     `checkpoint` is one from `fetch`, which must be that of its round in the export.
+    With `from_sums`, a pruned round's committed sum is used without re-executing its updates.
     """
-    return _run_replay(Path(root), owner_key, reexecute, checkpoint, thread_count, report_progress)[
-        0
-    ]
+    if reexecute and from_sums:
+        raise ConfigurationError("--reexecute and --from-sums exclude each other")
+    arguments = reexecute, from_sums, checkpoint, thread_count, report_progress
+    return _run_replay(Path(root), owner_key, *arguments)[0]
 
 
 def derive_certified_stripes(root: Path, owner_key: PublicKey) -> list[StripeState]:
     """Replay an export, and return the weights and the optimizer state of its certified round."""
     thread_count = os.cpu_count() or 1
-    return _run_replay(root, owner_key, False, None, thread_count, ignore_progress)[1]
+    return _run_replay(root, owner_key, False, True, None, thread_count, ignore_progress)[1]
 
 
 def _run_replay(
     root: Path,
     owner_key: PublicKey | str | None,
     reexecute: bool,
+    from_sums: bool,
     checkpoint: Path | str | None,
     thread_count: int,
     report_progress: ProgressCallback,
@@ -174,7 +180,7 @@ def _run_replay(
         # The further threads keep the workers busy while tasks wait for each other.
         TaskWindow(thread_count + process_count) as window,
     ):
-        replay = _Replay(runner, certified, window, reexecute, Path(scratch_name))
+        replay = _Replay(runner, certified, window, reexecute, from_sums, Path(scratch_name))
         for job, future in _submit_spans(runner, window, jobs, thread_count):
             result = future.result()
             replay.check_span(job, result)
@@ -232,6 +238,7 @@ def _run_replay(
         ancestry=ancestry,
         fakes=tuple(sorted(replay.recomputation.mismatches)),
         unchecked_verdict_slots=tuple(replay.unchecked_verdict_slots),
+        unchecked_sum_count=replay.unchecked_sum_count,
     )
     check_uncertified_entries(directory, state)
     return report, replay.get_certified_stripes()
@@ -297,6 +304,7 @@ class _Replay:
         certified: Finalization,
         window: TaskWindow,
         reexecute: bool,
+        from_sums: bool,
         scratch_path: Path,
     ) -> None:
         self._run = runner.context.directory.run
@@ -320,6 +328,8 @@ class _Replay:
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
+        self._from_sums = from_sums
+        self.unchecked_sum_count = 0
         self._lineage = Lineage()
         self._taint_check = TaintCheck(self._run.manifest)
         # By contribution id, then by auditor index.
@@ -451,7 +461,9 @@ class _Replay:
         has_sums = (
             is_pruned and directory.has_sums(commit.round_number) and not event.bases.retained
         )
-        if self._reexecute or is_pruned:
+        if has_sums and self._from_sums:
+            self.unchecked_sum_count += 1
+        elif self._reexecute or is_pruned:
             details = event.decode_details()
             columns = details.headers, details.contribution_ids, details.final_round.contributions
             audited_headers = [

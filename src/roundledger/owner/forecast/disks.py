@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from roundledger.owner.archive_defaults import choose_archive_content
 from roundledger.owner.forecast.resources import SECONDS_PER_DAY
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
@@ -34,7 +35,7 @@ def forecast_disks(
     settings: RunSettings, host_count: int, recipe: Recipe | None = None
 ) -> DiskForecast:
     recipe, rounds = recipe or settings.training.build_recipe(), settings.rounds
-    aggregator = settings.nodes.aggregator
+    aggregator = choose_archive_content(settings, recipe).nodes.aggregator
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     machines = {
         node.index: node.host for node in placement.nodes if node.role is NodeRole.AGGREGATOR
@@ -70,6 +71,8 @@ def forecast_disks(
 
     # Uploading a round takes up to one round length.
     unarchived_count = 1 + math.ceil(aggregator.archive_durability_ms / 1000 / rounds.round_seconds)
+    if aggregator.archive_sums:
+        unarchived_count += aggregator.retention_rounds or 0
 
     def count_permanent_bytes(stripe: StripeSizes) -> float:
         byte_count = stripe.delta_bytes + stripe.weights_bytes / stripe.weights_interval_rounds
