@@ -7,11 +7,12 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from roundledger.owner import dataset_search, fingerprints
-from roundledger.owner.dataset_search import find_occurrences
-from roundledger.owner.excluded_data import ExcludedData
-from roundledger.owner.fingerprints import build_fingerprint, find_fingerprints
-from roundledger.owner.takedowns import TakedownPlanner
+from roundledger.owner.takedown import fingerprints
+from roundledger.owner.takedown import search as dataset_search
+from roundledger.owner.takedown.excluded_data import ExcludedData
+from roundledger.owner.takedown.fingerprints import build_fingerprint, find_fingerprints
+from roundledger.owner.takedown.planner import TakedownPlanner
+from roundledger.owner.takedown.search import find_occurrences
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Conviction, Offence

@@ -17,7 +17,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
-from roundledger.owner import handover, parent_exclusions
+from roundledger.owner import handover
 from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inheritance
 from roundledger.owner.orders import fetch_orders
@@ -25,7 +25,8 @@ from roundledger.owner.parent import ParentRun
 from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
-from roundledger.owner.takedowns import TakedownPlanner, build_exclusion
+from roundledger.owner.takedown import ancestors as parent_exclusions
+from roundledger.owner.takedown.planner import TakedownPlanner, build_exclusion
 from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
 from roundledger.protocol.encoding import decode
@@ -466,7 +467,9 @@ def test_a_long_named_range_is_never_ignored(old, new, tmp_path):
 
 def test_hand_over_names_missing_document_hashes(old, new, tmp_path, monkeypatch):
     # Earlier releases stored no hashes on the aggregators.
-    monkeypatch.setattr("roundledger.owner.sealed_fingerprints.upload_records", AsyncMock())
+    monkeypatch.setattr(
+        "roundledger.owner.takedown.sealed_fingerprints.upload_records", AsyncMock()
+    )
     run_json("data", "exclude", old, "--bytes", "9000-9099")
     (tmp_path / "text").write_text(TEXT[20_000:])
     assert "lacks their hashes" not in run_command("hand-over", old, new).stderr

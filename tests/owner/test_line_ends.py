@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 
 from roundledger.owner.creation import create_run, read_text
-from roundledger.owner.excluded_data import ExcludedDataError, check_fingerprints
-from roundledger.owner.excluded_documents import DocumentRecord, save_documents
-from roundledger.owner.fingerprints import build_fingerprint
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.takedown.documents import DocumentRecord, save_documents
+from roundledger.owner.takedown.excluded_data import ExcludedDataError, check_fingerprints
+from roundledger.owner.takedown.fingerprints import build_fingerprint
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.training.dataset import WholeDataset
 from tests.owner.test_hand_over import TEXT, fetch_parent

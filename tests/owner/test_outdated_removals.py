@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from roundledger.owner.takedowns import TakedownPlanner
+from roundledger.owner.takedown.planner import TakedownPlanner
 from roundledger.protocol.takedowns import RoundReaders
 from tests.support.commands import create_small_run, run_failing, run_json, start_cluster
 

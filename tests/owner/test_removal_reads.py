@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from roundledger.owner.takedowns import TakedownPlanner
+from roundledger.owner.takedown.planner import TakedownPlanner
 from roundledger.protocol.api.stripes import GET_SUM, ByteRange
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES

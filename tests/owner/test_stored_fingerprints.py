@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from roundledger.owner.excluded_documents import DocumentRecord
-from roundledger.owner.fingerprints import build_fingerprint
-from roundledger.owner.sealed_fingerprints import FINGERPRINTS_PER_PART, seal_records
+from roundledger.owner.takedown.documents import DocumentRecord
+from roundledger.owner.takedown.fingerprints import build_fingerprint
+from roundledger.owner.takedown.sealed_fingerprints import FINGERPRINTS_PER_PART, seal_records
 from roundledger.protocol.api.fingerprints import (
     MAX_SEALED_BYTES,
     READ_FINGERPRINTS,

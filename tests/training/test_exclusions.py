@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner import dataset_search
+from roundledger.owner.takedown import search as dataset_search
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks

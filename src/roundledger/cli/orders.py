@@ -250,7 +250,7 @@ async def _check_removals(
 
     for action in (order.body.action for order in orders):
         if isinstance(action, RemoveData):
-            from roundledger.owner.takedowns import TakedownPlanner
+            from roundledger.owner.takedown.planner import TakedownPlanner
 
             try:
                 planner = TakedownPlanner(directory, session)
@@ -401,9 +401,9 @@ def _submit_and_report(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    from roundledger.owner.excluded_documents import save_applied_ranges
     from roundledger.owner.orders import describe_order
     from roundledger.owner.referees import record_membership
+    from roundledger.owner.takedown.documents import save_applied_ranges
     from roundledger.protocol.orders import ExcludeData
 
     async def submit_and_locate(session: Session) -> tuple[Sequence[Signed[Order]], Position]:
@@ -427,7 +427,7 @@ def _submit_and_report(
 
 
 def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -> None:
-    from roundledger.owner.sealed_fingerprints import upload_records
+    from roundledger.owner.takedown.sealed_fingerprints import upload_records
     from roundledger.protocol.replies import UnavailableError
 
     manifest = directory.read_run().manifest

@@ -25,9 +25,9 @@ from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
-    from roundledger.owner.fingerprints import Fingerprint
     from roundledger.owner.signing import Owner
-    from roundledger.owner.takedowns import TakedownPlanner
+    from roundledger.owner.takedown.fingerprints import Fingerprint
+    from roundledger.owner.takedown.planner import TakedownPlanner
     from roundledger.protocol.takedowns import ChunkRange
 
 T = TypeVar("T")
@@ -86,14 +86,14 @@ def exclude_data(
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
     ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
-    from roundledger.owner.excluded_documents import (
+    from roundledger.owner.signing import Owner
+    from roundledger.owner.takedown.documents import (
         DocumentRecord,
         save_applied_ranges,
         save_documents,
     )
-    from roundledger.owner.sealed_fingerprints import seal_records
-    from roundledger.owner.signing import Owner
-    from roundledger.owner.takedowns import build_exclusion
+    from roundledger.owner.takedown.planner import build_exclusion
+    from roundledger.owner.takedown.sealed_fingerprints import seal_records
     from roundledger.protocol.replies import InvalidRequestError
 
     owner = Owner(directory)
@@ -144,7 +144,7 @@ def discard_exclusion(
     """
     from roundledger.client.reader import Reader
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.excluded_documents import discard_record
+    from roundledger.owner.takedown.documents import discard_record
     from roundledger.protocol.replies import UnavailableError
     from roundledger.protocol.takedowns import merge_exclusions
 
@@ -168,8 +168,8 @@ def remove_data(
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
-    from roundledger.owner.shared_mirror import check_mirror_readers
     from roundledger.owner.signing import Owner
+    from roundledger.owner.takedown.shared_mirror import check_mirror_readers
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
@@ -199,8 +199,8 @@ def remove_data(
 
 
 def _upload_applied_records(owner: Owner) -> None:
-    from roundledger.owner.excluded_documents import read_applied_records
-    from roundledger.owner.sealed_fingerprints import seal_records, upload_records
+    from roundledger.owner.takedown.documents import read_applied_records
+    from roundledger.owner.takedown.sealed_fingerprints import seal_records, upload_records
 
     sealed = seal_records(owner, read_applied_records(owner.directory.owner_path))
     query_cluster(
@@ -258,7 +258,7 @@ def _locate_chunks(
 
 def _query_planner(directory: Path, query: Callable[[TakedownPlanner], Awaitable[T]]) -> T:
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.takedowns import TakedownPlanner
+    from roundledger.owner.takedown.planner import TakedownPlanner
 
     run_directory = RunDirectory(directory)
 

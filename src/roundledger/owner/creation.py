@@ -11,16 +11,16 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from roundledger.owner.dataset_search import normalize_text, replace_crlf
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.fingerprints import Fingerprint, save_fingerprints
 from roundledger.owner.handover import Predecessor, Successor
 from roundledger.owner.models import prepare_model
 from roundledger.owner.parent import ParentCheckpoint, ParentRun, load_parent_checkpoint
-from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.ancestors import ParentExclusions
+from roundledger.owner.takedown.fingerprints import Fingerprint, save_fingerprints
+from roundledger.owner.takedown.search import normalize_text, replace_crlf
 from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import ManifestExtensions

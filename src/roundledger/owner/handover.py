@@ -17,17 +17,6 @@ from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_data import (
-    check_fingerprints,
-    fetch_excluded_data,
-    name_unconfirmed_records,
-)
-from roundledger.owner.excluded_documents import (
-    has_document_records,
-    iterate_document_fingerprints,
-    read_signed_ranges,
-)
-from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
 from roundledger.owner.parent import (
@@ -37,11 +26,9 @@ from roundledger.owner.parent import (
     check_undisputed,
     find_disputed_round,
 )
-from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import Placement
 from roundledger.owner.requests import open_session
 from roundledger.owner.settings import RunSettings
-from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.owner.signing import Owner
 from roundledger.owner.successor_cluster import apply_deployment, fetch_machine_hosts
 from roundledger.owner.successor_draft import (
@@ -50,6 +37,23 @@ from roundledger.owner.successor_draft import (
     fetch_model_files,
     select_model_files,
 )
+from roundledger.owner.takedown.ancestors import ParentExclusions
+from roundledger.owner.takedown.documents import (
+    has_document_records,
+    iterate_document_fingerprints,
+    read_signed_ranges,
+)
+from roundledger.owner.takedown.excluded_data import (
+    check_fingerprints,
+    fetch_excluded_data,
+    name_unconfirmed_records,
+)
+from roundledger.owner.takedown.fingerprints import (
+    Fingerprint,
+    build_fingerprints,
+    read_fingerprints,
+)
+from roundledger.owner.takedown.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import RoundNumber

@@ -15,8 +15,8 @@ from roundledger.owner.recovery.history_directory import (
     download_history,
     open_history,
 )
-from roundledger.owner.sealed_fingerprints import download_records
 from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.sealed_fingerprints import download_records
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import MANIFEST_FILE, SERVER_IDENTITY_FILE, NodeDirectory
 from roundledger.storage.disk import lock_directory

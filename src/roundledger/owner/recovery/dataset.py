@@ -7,9 +7,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from roundledger.ledger.state import LedgerState
-from roundledger.owner.excluded_documents import iterate_document_fingerprints, read_signed_ranges
-from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.recovery.sources import Source
+from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
+from roundledger.owner.takedown.fingerprints import (
+    Fingerprint,
+    build_fingerprints,
+    read_fingerprints,
+)
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.recipe import DatasetSpec, Recipe
 from roundledger.protocol.takedowns import (

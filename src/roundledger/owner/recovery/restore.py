@@ -17,8 +17,6 @@ from msgspec.structs import replace
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.owner.creation import format_run_file
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_documents import list_unconfirmed_records
-from roundledger.owner.fingerprints import save_fingerprints
 from roundledger.owner.handover import PORT_OFFSET, build_successor_settings
 from roundledger.owner.inheritance import InheritedParticipant, select_participants
 from roundledger.owner.parent import ParentRun
@@ -30,7 +28,9 @@ from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner
 from roundledger.owner.successor_cluster import apply_deployment
 from roundledger.owner.successor_draft import apply_signed_terms
-from roundledger.owner.takedowns import build_exclusion
+from roundledger.owner.takedown.documents import list_unconfirmed_records
+from roundledger.owner.takedown.fingerprints import save_fingerprints
+from roundledger.owner.takedown.planner import build_exclusion
 from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError

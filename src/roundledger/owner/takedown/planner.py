@@ -11,11 +11,10 @@ from msgspec.structs import replace
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.owner.dataset_search import find_occurrences, list_cr_variants, normalize_text
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_data import collect_chunks
-from roundledger.owner.excluded_documents import iterate_document_fingerprints
-from roundledger.owner.fingerprints import (
+from roundledger.owner.takedown.documents import iterate_document_fingerprints
+from roundledger.owner.takedown.excluded_data import collect_chunks
+from roundledger.owner.takedown.fingerprints import (
     MIN_CHUNK_BYTES,
     Fingerprint,
     build_edge_fingerprint,
@@ -24,8 +23,9 @@ from roundledger.owner.fingerprints import (
     build_lf_fingerprints,
     save_fingerprints,
 )
-from roundledger.owner.served_shards import ServedShards
-from roundledger.owner.signed_removals import (
+from roundledger.owner.takedown.search import find_occurrences, list_cr_variants, normalize_text
+from roundledger.owner.takedown.served_shards import ServedShards
+from roundledger.owner.takedown.signed_removals import (
     build_removed_chunks,
     map_digests,
     read_saved_digests,

@@ -8,10 +8,14 @@ from pathlib import Path
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.owner.excluded_data import ExcludedDataError
-from roundledger.owner.excluded_documents import read_signed_ranges
-from roundledger.owner.fingerprints import Fingerprint, find_fingerprints, select_edge_digests
-from roundledger.owner.served_shards import ServedShards
+from roundledger.owner.takedown.documents import read_signed_ranges
+from roundledger.owner.takedown.excluded_data import ExcludedDataError
+from roundledger.owner.takedown.fingerprints import (
+    Fingerprint,
+    find_fingerprints,
+    select_edge_digests,
+)
+from roundledger.owner.takedown.served_shards import ServedShards
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.takedowns import RemovedChunks, merge_exclusions, merge_ranges

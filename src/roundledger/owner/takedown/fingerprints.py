@@ -8,7 +8,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from roundledger.owner.dataset_search import SEARCH_BATCH_CHUNKS, ChunkDecoder, normalize_text
+from roundledger.owner.takedown.search import SEARCH_BATCH_CHUNKS, ChunkDecoder, normalize_text
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.takedowns import list_range_indexes

@@ -8,16 +8,20 @@ from pathlib import Path
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.owner.dataset_search import find_occurrences
-from roundledger.owner.excluded_documents import (
+from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.documents import (
     iterate_document_fingerprints,
     list_unconfirmed_records,
     read_signed_ranges,
 )
-from roundledger.owner.fingerprints import Fingerprint, build_fingerprint, find_fingerprints
-from roundledger.owner.sealed_fingerprints import download_records
-from roundledger.owner.signed_removals import read_saved_digests
-from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.fingerprints import (
+    Fingerprint,
+    build_fingerprint,
+    find_fingerprints,
+)
+from roundledger.owner.takedown.sealed_fingerprints import download_records
+from roundledger.owner.takedown.search import find_occurrences
+from roundledger.owner.takedown.signed_removals import read_saved_digests
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe

@@ -11,21 +11,25 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_data import (
+from roundledger.owner.parent import ParentCheckpoint
+from roundledger.owner.settings import ParentSettings
+from roundledger.owner.takedown.documents import (
+    iterate_document_fingerprints,
+    read_applied_ranges,
+    read_signed_ranges,
+)
+from roundledger.owner.takedown.excluded_data import (
     ExcludedData,
     check_fingerprints,
     fetch_excluded_data,
     name_unconfirmed_records,
 )
-from roundledger.owner.excluded_documents import (
-    iterate_document_fingerprints,
-    read_applied_ranges,
-    read_signed_ranges,
+from roundledger.owner.takedown.fingerprints import (
+    Fingerprint,
+    build_fingerprints,
+    read_fingerprints,
 )
-from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
-from roundledger.owner.parent import ParentCheckpoint
-from roundledger.owner.settings import ParentSettings
-from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
+from roundledger.owner.takedown.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest

@@ -11,13 +11,13 @@ from typing import TypeVar
 from nacl.secret import SecretBox
 
 from roundledger.client.session import Session
-from roundledger.owner.excluded_documents import (
+from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.documents import (
     DocumentRecord,
     read_applied_records,
     save_applied_ranges,
     save_documents,
 )
-from roundledger.owner.signing import Owner
 from roundledger.protocol.api.fingerprints import (
     FINGERPRINT_STRIPE,
     READ_FINGERPRINTS,

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from roundledger.owner.fingerprints import (
+from roundledger.owner.takedown.fingerprints import (
     FINGERPRINTS_PER_FILE,
     MIN_CHUNK_BYTES,
     Fingerprint,
