@@ -123,8 +123,8 @@ class CallChecker:
             case replies.UnavailableError.code | replies.InProgressError.code:
                 pass
             case replies.QueuedError.code:
-                if not (isinstance(request, RangeRead) and error.retry_after_ms):
-                    message = "queued for no download, or without retry_after_ms"
+                if not (isinstance(request, RangeRead | StripeUpload) and error.retry_after_ms):
+                    message = "queued for no transfer, or without retry_after_ms"
                     raise ViolationError(Check.ERROR_MEANING, message)
             case replies.InvalidRequestError.code | replies.TooLargeError.code:
                 terms = self._timeline.states[position.log_index].terms

@@ -27,7 +27,7 @@ class RelayRequest(BulkMessage, frozen=True):
 class RelayReply(Message, frozen=True):
     # For each update, whether it is durable on the receiver's disk.
     is_stored: tuple[bool, ...]
-    # For a request without payloads: whether the receiver is writing each update to the group.
+    # For a request without payloads: whether the receiver writes, or wrote, each to the group.
     is_replicating: tuple[bool, ...] = ()
 
 

@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import chain, compress, zip_longest
+from itertools import chain, compress
 from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.planning.intervals import compute_remaining_ms
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import caller_node_name
 from roundledger.server.aggregator.endpoints import RELAY_UPDATES, RelayReply, RelayRequest
@@ -28,6 +28,11 @@ MIN_ADOPTION_INTERVAL_MS = 500
 # A header is accepted only after its last stripe, so an update of many stripes waits much longer.
 ADOPTION_INTERVAL_MS_PER_STRIPE = 200
 MAX_ADOPTION_REMAINING_FRACTION = 1 / 4
+# In the last part of a round, a host may send a second copy although the first is still arriving.
+RESEND_ROUND_FRACTION = 1 / 8
+WRITER_SEARCH_TIMEOUT_MS = 1_000
+# The member that has an update in these stages needs no help with it.
+_OWNED_STAGES = (Stage.REPLICATING, Stage.DURABLE)
 
 
 class Replicator:
@@ -52,6 +57,22 @@ class Replicator:
         if pending is None or pending.header.body != header:
             return False
         return pending.stage is not Stage.UNCONFIRMED or self._is_stored(header)
+
+    async def is_written_elsewhere(self, header: SignedHeader) -> bool:
+        """Return whether a peer is relaying the update over a busy link, with time to finish."""
+        state, peers = self._store.ledger.state, self._peers
+        is_late = compute_remaining_ms(state) < RESEND_ROUND_FRACTION * state.policy.round_ms
+        if is_late or not peers.is_receiving():
+            return False
+        flags: list[bool] = []
+
+        async def ask_peer(name: str) -> None:
+            flags.extend(await self._ask_member(name, (header,), state.log_index))
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WRITER_SEARCH_TIMEOUT_MS / 1000):
+                await run_concurrently(map(ask_peer, peers.peer_names))
+        return any(flags)
 
     async def replicate(
         self, pending: PendingUpdate, stored: StoredObject | None, wait_ms: int
@@ -88,7 +109,7 @@ class Replicator:
                 entry.source_name = source_name
             return RelayReply(is_stored)
         stages = (entry.stage if entry else None for entry in entries)
-        return RelayReply(is_stored, tuple(stage is Stage.REPLICATING for stage in stages))
+        return RelayReply(is_stored, tuple(stage in _OWNED_STAGES for stage in stages))
 
     async def run_adoption(self) -> NoReturn:
         """Complete the writes whose receiver may have died between acknowledging and reporting."""
@@ -142,20 +163,24 @@ class Replicator:
             own = [entry for entry in entries if entry.source_name == name]
             if name not in self._peers.peer_names:
                 return own
-            nothing, headers = (None,) * len(own), tuple(entry.header for entry in own)
-            log_index = min(entry.log_index for entry in own)
-            request = RelayRequest(self._store.stripe.index, log_index, headers, nothing, nothing)
-            with suppress(RequestError):
-                flags = (await self._peers.call(name, RELAY_UPDATES, request)).is_replicating
-                return [
-                    entry
-                    for entry, is_replicating in zip_longest(own, flags[: len(own)])
-                    if not is_replicating
-                ]
-            return own
+            headers = tuple(entry.header for entry in own)
+            flags = await self._ask_member(name, headers, min(entry.log_index for entry in own))
+            return [entry for entry, is_owned in zip(own, flags, strict=True) if not is_owned]
 
         names = dict.fromkeys(entry.source_name for entry in entries)
         return list(chain.from_iterable(await run_concurrently(map(ask_source, names))))
+
+    async def _ask_member(
+        self, name: str, headers: tuple[SignedHeader, ...], log_index: int
+    ) -> tuple[bool, ...]:
+        """Return for each header whether that member answers, and is writing it to the group."""
+        nothing = (None,) * len(headers)
+        request = RelayRequest(self._store.stripe.index, log_index, headers, nothing, nothing)
+        with suppress(RequestError):
+            flags = (await self._peers.call(name, RELAY_UPDATES, request)).is_replicating
+            if len(flags) == len(headers):
+                return flags
+        return (False,) * len(headers)
 
     def _needs_write(self, header: Header) -> bool:
         state = self._store.ledger.state

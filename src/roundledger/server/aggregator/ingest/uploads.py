@@ -7,9 +7,9 @@ from typing import NoReturn
 from roundledger.concurrency import compute_by_size
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
-from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.replies import NotFoundError, QueuedError, RequestError, UnavailableError
 from roundledger.server.aggregator.ingest.decisions import (
     Step,
     UploadProgress,
@@ -23,6 +23,8 @@ from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.verified import verify_update
 from roundledger.server.key_limits import BYTES_PER_REQUEST, KeyLimiter, TrackedRequest
+
+ARRIVAL_RETRY_MS = 1_000
 
 
 class UploadHandler:
@@ -83,7 +85,7 @@ class UploadHandler:
                 case Step.STORE:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:
-                        await self._request_payload(upload.header.body)
+                        await self._request_payload(upload.header)
                     progress.pending = await self._store_update(upload, update)
                     progress.is_written = True
                 case Step.FETCH_FINAL_ROUND:
@@ -107,13 +109,18 @@ class UploadHandler:
         stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
         return verify_update(stripe, upload.header, upload.proof.siblings, upload.payload)
 
-    async def _request_payload(self, header: Header) -> NoReturn:
+    async def _request_payload(self, header: SignedHeader) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
         await self._store.space.measure_disk()
-        if not self._store.has_room_for_update(header.slot.round_number):
+        if not self._store.has_room_for_update(header.body.slot.round_number):
             raise UnavailableError(
                 "this aggregator's disk is full",
                 retry_after_ms=self._stripe.settings.retry_interval_ms,
+            )
+        if await self._replicator.is_written_elsewhere(header):
+            raise QueuedError(
+                "another aggregator has this stripe, and is relaying it over a full link",
+                retry_after_ms=ARRIVAL_RETRY_MS,
             )
         raise NotFoundError(f"send the payload of stripe {self._stripe.index}")
 
