@@ -4,7 +4,10 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 
-from roundledger.protocol.replies import UnavailableError
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.replies import NotFoundError, QueuedError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_UPDATES, RELAY_UPDATES
 from roundledger.server.aggregator.peers import PeerGroup
 from tests.aggregator.cluster import Cluster, run_simulated
@@ -60,3 +63,19 @@ async def test_repair_waits_for_an_arriving_relay_but_not_for_a_broken_one(monke
     is_arriving = False
     await asyncio.sleep(RELAY_SECONDS / 4)
     assert counts["aggregator-2"] == 1
+
+
+@run_simulated
+async def test_host_is_asked_for_a_second_copy_only_once_the_first_has_stopped(monkeypatch):
+    delay_relays(monkeypatch, ("aggregator-1", "aggregator-2"))
+    cluster = Cluster()
+    cluster.is_receiving = lambda: True
+    await cluster.start()
+    await start_upload(cluster)
+    await asyncio.sleep(0.05)
+    query = replace(*cluster.build_uploads(0), payload=memoryview(b""), omits_payload=True)
+    with pytest.raises(QueuedError):
+        await cluster.send_upload(1, query)
+    cluster.crash_node(0)
+    with pytest.raises(NotFoundError, match="send the payload"):
+        await cluster.send_upload(1, query)

@@ -327,3 +327,14 @@ def test_slow_transfer_is_hedged_only_for_a_round(loop, transport, session, endp
     send_slowly(transport, {"a": iter([10]), "b": iter([1])})
     loop.run_until_complete(session.call(NAMES, endpoint, ObjectRead(0, 1, bytes(32))))
     assert (loop.time() < 10) == is_hedged
+
+
+@pytest.mark.parametrize(("deadline_ms", "is_hedged"), [(30_000, False), (12_000, True)])
+def test_moving_upload_gets_half_of_the_time_to_its_deadline(
+    loop, transport, session, deadline_ms, is_hedged
+):
+    session.record_latency(GET_STATUS.name, 100)
+    session.min_hedge_ms = 1_500
+    send_slowly(transport, {"a": iter([20 if is_hedged else 14]), "b": iter([1])})
+    loop.run_until_complete(session.call(NAMES, GET_STATUS, Read(), deadline_ms=deadline_ms))
+    assert (loop.time() < 14) == is_hedged

@@ -143,7 +143,10 @@ class CallSchedule:
             self._next_attempt_ms = max(self._next_attempt_ms, due_ms)
 
     def record_progress(self, node_name: str, cap_delay_ms: float, now_ms: float) -> None:
-        """Postpone the hedge, if a second transfer would only share a slow link with the first."""
+        """Postpone the hedge, if a second transfer would only share a slow link with the first.
+
+        A call with a deadline gives a moving attempt half of the time until then.
+        """
         node = self._nodes[node_name]
         node.is_transferring = True
         if node.broken_transfer_count < MAX_BROKEN_TRANSFERS:
@@ -151,9 +154,15 @@ class CallSchedule:
         self._silence_start_ms = max(self._wait_end_ms, now_ms + cap_delay_ms)
         interval_ms, self._progress_ms = now_ms - (self._progress_ms or now_ms), now_ms
         is_comparable = self.policy.hedges_slow_transfers and self._timing.slow_latency_ms
-        if cap_delay_ms or not is_comparable:
-            drain_ms = cap_delay_ms or MAX_BUFFERED_CHUNKS * interval_ms
-            self._next_attempt_ms = max(self._next_attempt_ms, now_ms + drain_ms + self._hedge_ms)
+        hedge_time_ms = (
+            now_ms + (cap_delay_ms or MAX_BUFFERED_CHUNKS * interval_ms) + self._hedge_ms
+        )
+        if is_comparable and not cap_delay_ms:
+            if (deadline_ms := self._timing.deadline_ms) == math.inf:
+                return
+            start_ms = self._start_ms.get(node_name, now_ms)
+            hedge_time_ms = min(hedge_time_ms, (start_ms + deadline_ms) / 2)
+        self._next_attempt_ms = max(self._next_attempt_ms, hedge_time_ms)
 
     def record_reply(self, node_name: str, now_ms: float) -> float:
         """Return its latency, which is negative for a long poll that ended early."""
