@@ -87,7 +87,10 @@ def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
 
     convictions = [convict(10, 1), convict(11, 2), convict(12, 1, Offence.EQUIVOCATION)]
     incidents = Mock(
-        convictions=convictions, pardons=[Mock(conviction=convict(5, 1))], advisories=[]
+        convictions=convictions,
+        pardons=[Mock(conviction=convict(5, 1))],
+        probations=[],
+        advisories=[],
     )
     planner = TakedownPlanner(create_small_run(tmp_path).directory, Mock())
     planner._reader = Mock(fetch_incidents=AsyncMock(return_value=incidents))
