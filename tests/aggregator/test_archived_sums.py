@@ -102,6 +102,17 @@ async def test_a_lost_group_rebuilds_missed_fakes_from_the_archived_sums():
     await run_paced_rounds(cluster, 1)
 
 
+@run_simulated
+async def test_the_second_bucket_has_a_round_that_awaits_retention():
+    cluster = await start_cluster(backup_bucket=create_archive())
+    refuse_reexecutions(cluster, {0, 1})
+    await run_paced_rounds(cluster, 1)
+    assert not list_uploaded_rounds(cluster, "index")
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await asyncio.sleep(60)
+    await run_paced_rounds(cluster, 1)
+
+
 @pytest.mark.parametrize("archive_sums", [False, True])
 @run_simulated
 async def test_backups_and_retention_reuse_the_stored_sum(monkeypatch, archive_sums):

@@ -112,10 +112,12 @@ async def test_a_backup_stays_while_the_second_bucket_is_down():
 @run_simulated
 async def test_a_backup_stays_until_its_copy_is_durable():
     cluster = await finalize_fakes(archive_durability_ms=10_000)
-    await cluster.wait_until_archived()
+    with cluster.backup_bucket.fail_requests(Random(1)):
+        await cluster.wait_until_archived()
     fill_disks(cluster)
+    await wait_until(lambda: list_block_keys(cluster))
     await asyncio.sleep(9)
-    assert list_block_keys(cluster)
+    assert count_backups(cluster) == 3
     cluster.backup_bucket.objects.clear()
     await asyncio.sleep(9)
     assert count_backups(cluster) == 3

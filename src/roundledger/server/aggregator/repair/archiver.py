@@ -124,7 +124,7 @@ class Archiver:
             Repair(
                 RepairPriority.NORMAL,
                 partial(store.catalog.get_task_rounds, RoundTask.BACK_UP_SUM),
-                partial(back_up_stored_sum, store, states.sums, pacer),
+                partial(back_up_stored_sum, store, peers, states.sums, pacer),
                 RetrySchedule(settings),
             ),
             Repair(

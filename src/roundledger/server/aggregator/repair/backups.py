@@ -43,8 +43,7 @@ async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) 
     commit = index.commit
     if not needs_backup(store, commit):
         return
-    if store.remote_backups and not peers.get_rank(commit.round_number):
-        store.catalog.request_task(commit.round_number, RoundTask.UPLOAD_BACKUP)
+    _request_second_copy(store, peers, commit.round_number)
     if await store.backups.has_backup(commit):
         return
     try:
@@ -58,6 +57,11 @@ async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) 
     except StorageError:
         if not await has_second_copy(store, commit):
             raise
+
+
+def _request_second_copy(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
+    if store.remote_backups and not peers.get_rank(round_number):
+        store.catalog.request_task(round_number, RoundTask.UPLOAD_BACKUP)
 
 
 async def restore_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -174,7 +178,7 @@ async def _open_sum(stripe_sum: StripeSum) -> RangeReader:
 
 
 async def back_up_stored_sum(
-    store: StripeStore, sums: SumStore, pacer: BulkPacer, round_number: int
+    store: StripeStore, peers: PeerGroup, sums: SumStore, pacer: BulkPacer, round_number: int
 ) -> None:
     """Use the sum that was kept for rollbacks. Without it, the updates are added again later."""
     try:
@@ -187,6 +191,8 @@ async def back_up_stored_sum(
                     del stored
                     await store.backups.write_backup(commit, read_range)
     finally:
+        # With `archive_sums`, nothing else leaves the group before retention.
+        _request_second_copy(store, peers, round_number)
         store.catalog.finish_task(round_number, RoundTask.BACK_UP_SUM)
         store.changes.notify()
 
