@@ -7,6 +7,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
 from roundledger.protocol.closing import verify_closing
 from roundledger.protocol.cosignatures import verify_cosignatures
+from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
@@ -68,3 +69,11 @@ def verify_command_signatures(run: Run, state: LedgerState, command: entries.Com
         case _:
             for signed, signer_index in iterate_signed_statements(command):
                 verify_signature(run.run_id, signed, get_public_key(state, signer_index))
+
+
+def hash_signature_check(
+    state: LedgerState, signed: Signed[Any], signer_index: ParticipantIndex
+) -> Digest:
+    """Return a digest of all inputs of the check, so that equal digests have equal results."""
+    public_key = get_public_key(state, signer_index)
+    return hash_values("signature-check", state.run_id, signed.body.DOMAIN, signed, public_key)

@@ -29,6 +29,8 @@ class StripeReport(Message, frozen=True):
     held_seal_indexes: tuple[Unsigned, ...]
     # Whether it has yet to reach the head's weights after its start or a loss of updates.
     is_rebuilding: bool = False
+    # The `hash_signature_check` of each of those headers that this aggregator has verified itself.
+    check_digests: tuple[Digest, ...] = ()
 
 
 class DiskReservation(Message, frozen=True):

@@ -83,7 +83,9 @@ class Reporter:
                 and not precedes_pardon(self._ledger.state, entry.header.body, entry.log_index)
             ]
             unreported += entries
-            stripes.append(member.build_report(tuple(entry.header for entry in entries)))
+            stripe = member.build_report(tuple(entry.header for entry in entries))
+            digests = tuple(entry.check_digest for entry in entries if entry.check_digest)
+            stripes.append(replace(stripe, check_digests=digests))
         if self._awaits_exclusion():  # The leader opens no round while a group rebuilds.
             stripes = [replace(stripe, is_rebuilding=True) for stripe in stripes]
         holdings = [

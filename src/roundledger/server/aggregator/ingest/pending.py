@@ -9,6 +9,7 @@ from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits, UpdateAuditors
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ledger_view import LedgerView
@@ -56,6 +57,8 @@ class PendingUpdate:
     write_start_ms: float = math.inf
     # The member that last relayed its payload to this node.
     source_name: str = ""
+    # See `StripeReport.check_digests`.
+    check_digest: Digest | None = None
     # Identifies the leadership to which the header was last reported.
     report_key: object = None
     changes: ChangeNotifier = field(default_factory=ChangeNotifier)

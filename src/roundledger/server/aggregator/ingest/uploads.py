@@ -5,9 +5,11 @@ from functools import partial
 from typing import NoReturn
 
 from roundledger.concurrency import compute_by_size
+from roundledger.ledger.authentication import hash_signature_check
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
 from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, QueuedError, RequestError, UnavailableError
 from roundledger.server.aggregator.ingest.decisions import (
@@ -71,7 +73,7 @@ class UploadHandler:
     async def _take_steps(
         self, upload: StripeUpload, progress: UploadProgress, tracked: TrackedRequest
     ) -> ContributionStatus:
-        ledger, update = self._ledger, None
+        ledger, update, check_digest = self._ledger, None, None
         while isinstance(decision := self._decide(upload, progress), Step):
             match decision:
                 case Step.SYNCHRONIZE:
@@ -79,6 +81,9 @@ class UploadHandler:
                     progress.is_synchronized = True
                 case Step.VALIDATE:
                     progress.is_authenticated = True
+                    # In the callback of the check, so it covers the values that were checked.
+                    signer_index = upload.header.body.executor_index
+                    check_digest = hash_signature_check(ledger.state, upload.header, signer_index)
                     await ledger.require_current(upload.min_log_index)
                     if (size := len(upload.payload)) or not upload.omits_payload:
                         update = await compute_by_size(size, partial(self._verify_payload, upload))
@@ -86,7 +91,7 @@ class UploadHandler:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:
                         await self._request_payload(upload.header)
-                    progress.pending = await self._store_update(upload, update)
+                    progress.pending = await self._store_update(upload, update, check_digest)
                     progress.is_written = True
                 case Step.FETCH_FINAL_ROUND:
                     progress.final_round = await self._fetch_final_round(upload.header)
@@ -125,10 +130,11 @@ class UploadHandler:
         raise NotFoundError(f"send the payload of stripe {self._stripe.index}")
 
     async def _store_update(
-        self, upload: StripeUpload, update: StoredObject | None
+        self, upload: StripeUpload, update: StoredObject | None, check_digest: Digest | None
     ) -> PendingUpdate | None:
         """Make the update durable, and wait up to `upload.wait_ms` for its acceptance."""
         if pending := self._pending.register(upload.header, self._ledger.state.log_index):
+            pending.check_digest = check_digest
             await self._replicator.replicate(pending, update, min(upload.wait_ms, MAX_WAIT_MS))
         return pending
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.authentication import (
     get_public_key,
+    hash_signature_check,
     iterate_signed_statements,
     verify_command_signatures,
 )
@@ -20,7 +21,6 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.digests import hash_values
 from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
@@ -45,7 +45,7 @@ class SignatureCache:
         self._verified: LruCache[bytes, bool] = LruCache(CACHED_SIGNATURE_COUNT)
 
     def verify_statement(self, signed: Signed[Any], signer_index: ParticipantIndex) -> None:
-        key = hash_values(signed.body.DOMAIN, signed, signer_index)
+        key = hash_signature_check(self._state, signed, signer_index)
         if not self._verified.get(key):
             verify_signature(self._run.run_id, signed, get_public_key(self._state, signer_index))
             self._verified.put(key, True)
@@ -58,7 +58,13 @@ class SignatureCache:
             verify_command_signatures(self._run, self._state, command)
 
     async def cache_signatures(self, report: AggregatorReport) -> None:
-        """Verify a long report in slices. At once, it could outlast the election timeout."""
+        """Verify a long report in slices. At once, it could outlast the election timeout.
+
+        The aggregator's own checks count. Another header or key would have another digest.
+        """
+        for stripe in report.stripes:
+            for check_digest in stripe.check_digests:
+                self._verified.put(check_digest, True)
         headers = [header for stripe in report.stripes for header in stripe.durable_headers]
         for count, header in enumerate(headers[SIGNATURES_PER_ITERATION:], 1):
             self._is_signed(header)
