@@ -31,7 +31,7 @@ A profile showed no single hot function. Eleven tasks per stripe woke after ever
 
 ## Layout
 
-| Stripes of 1.24 billion parameters | Copies, at about 1 s each | Longest chain of optimizer steps on 8 cores |
+| Stripes of 1.24 billion parameters | Copies | Longest chain of optimizer steps on 8 cores |
 |---|---|---|
 | 37 of 33 million, as before | 111 | 5 steps, 167 million parameters |
 | 16 of 77 million, chosen | 48 | 2 steps, 155 million |

@@ -13,10 +13,12 @@ from roundledger.owner.takedown.excluded_data import ExcludedData
 from roundledger.owner.takedown.fingerprints import build_fingerprint, find_fingerprints
 from roundledger.owner.takedown.planner import TakedownPlanner
 from roundledger.owner.takedown.search import find_occurrences
+from roundledger.protocol.api.reads import IncidentsReply
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.history import Conviction, Offence, PardonedConviction
 from roundledger.protocol.orders import RemoveData
+from roundledger.protocol.replies import Position
 from roundledger.protocol.takedowns import (
     ChunkRange,
     RemovedChunks,
@@ -86,12 +88,8 @@ def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
         return Conviction(0, log_index, offence, Slot(round_number, bytes(32), 0), None)
 
     convictions = [convict(10, 1), convict(11, 2), convict(12, 1, Offence.EQUIVOCATION)]
-    incidents = Mock(
-        convictions=convictions,
-        pardons=[Mock(conviction=convict(5, 1))],
-        probations=[],
-        advisories=[],
-    )
+    pardons = (PardonedConviction(convict(5, 1), 6, 1),)
+    incidents = IncidentsReply(Position(0, 12), tuple(convictions), (), (), pardons=pardons)
     planner = TakedownPlanner(create_small_run(tmp_path).directory, Mock())
     planner._reader = Mock(fetch_incidents=AsyncMock(return_value=incidents))
     removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0,)),))
