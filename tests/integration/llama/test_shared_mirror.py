@@ -32,6 +32,7 @@ def runs(tmp_path, model_path):
         first_port=port,
         replica_count=1,
         last_round=1,
+        seal_when_complete="true",
         window_seconds=0.2,
     )
     run_json("init", old)
