@@ -19,7 +19,7 @@ changes the state. The owner's closing statement is logged the same way. Certifi
 | A stranger's parent (`init --from`) | Advisories and withdrawals only | Its replicas could name any key, and all keys are public |
 | Which URLs does a replica contact? | Only those in a manifest or order that its own owner signed | A stranger's manifest could otherwise direct requests into the servers' network. Earlier ancestors arrive through the nearer one's certificate |
 | Loops | A verdict keeps the id of its origin | Otherwise each run would import the other's import, and undo the owner's pardon |
-| Pardons | One from before the parent was complete is inherited; a later one holds only in its own run | The first plan skipped every pardoned verdict. An automatic probation can follow a conviction within one poll, so the successor's result would have depended on timing |
+| Pardons | That of a conviction from before the parent was complete and handed over is inherited; that of a later conviction holds only in its own run | The first plan skipped every pardoned verdict. An automatic probation can follow a conviction within one poll, so the successor's result would have depended on timing. The second plan inherited the pardons from before the parent was complete. The successor then banned a key that the owner had pardoned between the last round and the hand-over, and one whose probation the completion itself had started |
 | A key that has not enrolled yet | Convicted at its enrollment | A refused enrollment could not be pardoned |
 | The parent is down or retired when the successor proves a false pass | The status counts that key in `false_passer_count`, and `--fully-verified` refuses | Nobody can recount the parent's passes, so its 100% is no longer known to be true |
 | Leaked replica keys | A notice with fewer key replacements than an earlier one is rejected | Replaced keys could otherwise convict honest keys or close the ancestor |

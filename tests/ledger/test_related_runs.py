@@ -228,3 +228,37 @@ def test_signatures_of_the_other_run_are_verified():
     ):
         with pytest.raises(VerificationError):
             verify_command_signatures(run, state, command)
+
+
+def test_pardon_between_the_last_round_and_the_hand_over_is_inherited():
+    parent = RunScript(host_count=3)
+    parent.finalize_round()
+    parent.apply_order(orders.EndRun())
+    parent.convict_participant(2, round_number=9)
+    parent.apply_order(orders.Pardon((2,)))
+    successor = parent.hand_over(host_count=3)
+
+    successor.apply(parent.build_report())
+
+    assert not successor.state.convictions
+
+
+def test_probation_that_the_hand_over_starts_is_inherited():
+    parent = RunScript(host_count=3)
+    parent.finalize_round()
+    parent.run_rounds(fakes=[2])
+    parent.time_ms += parent.state.policy.window_ms // 2
+    parent.reexecute_header(parent.get_header(2, 2))
+    parent.close_round()
+    parent.apply_order(orders.HandOver(("https://successor.invalid",), system_roots=False))
+    parent.advance_time(parent.state.policy.window_ms // 2)
+    parent.pass_all_audits()
+    parent.finalize_ready_rounds()
+    parent.run_planner()
+    assert parent.state.audits.is_on_probation(2)
+    assert parent.time_ms < parent.state.audits.probations[2].start_ms
+    successor = parent.hand_over(host_count=3)
+
+    successor.apply(parent.build_report())
+
+    assert not successor.state.convictions

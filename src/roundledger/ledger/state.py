@@ -291,8 +291,8 @@ class LedgerState(Struct):
     revision: int = 0
     is_paused: bool = False
     is_ending: bool = False
-    # The entry after which the run was complete, or 0.
-    completion_index: int = 0
+    # The entry after which the run was both complete and handed over, or 0.
+    handover_index: int = 0
     # See `retirement`.
     is_retired: bool = False
     amended_policy: PolicyV2 | None = None

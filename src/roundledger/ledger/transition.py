@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.losses import record_late_loss
+from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.related_runs.commands import apply_related_command, convict_enrolled_keys
 from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.revisions import activate_revision
@@ -43,8 +44,8 @@ def apply_entry(state: LedgerState, encoded_entry: Buffer) -> Outcome:
         final_round = _apply_command(state, entry.command)
     except RejectedCommandError as error:
         return Outcome(entry.command, rejection=str(error))
-    if not state.completion_index and state.is_run_complete:
-        state.completion_index = state.log_index
+    if not state.handover_index and state.is_run_complete and find_handover(state):
+        state.handover_index = state.log_index
     return Outcome(entry.command, final_round=final_round)
 
 

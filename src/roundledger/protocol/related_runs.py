@@ -21,7 +21,7 @@ class KeyVerdict(NamedRecord, frozen=True, kw_only=True):
     invite_key: PublicKey
     # The participant may have taken part in the parent of run `run_id`.
     is_inherited: bool = False
-    # Before the reporting run was complete, so its successor has inherited the pardon.
+    # The conviction precedes the reporting run's hand-over, so its successor inherits the pardon.
     is_pardoned: bool = False
     run_id: Digest
 

@@ -7,7 +7,7 @@ are checked when a request arrives, and again offline with `authentication`.
 
 from dataclasses import dataclass
 
-from roundledger.protocol import entries
+from roundledger.protocol import entries, orders
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
@@ -43,8 +43,9 @@ def apply_entry(state: LedgerState, encoded_entry: Buffer) -> Outcome:
         final_round = _apply_command(state, entry.command)
     except RejectedCommandError as error:
         return Outcome(entry.command, rejection=str(error))
-    if not state.completion_index and state.is_run_complete:
-        state.completion_index = state.log_index
+    is_handed_over = any(isinstance(item.body.action, orders.HandOver) for item in state.orders)
+    if not state.handover_index and state.is_run_complete and is_handed_over:
+        state.handover_index = state.log_index
     return Outcome(entry.command, final_round=final_round)
 
 

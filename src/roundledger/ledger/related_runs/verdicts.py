@@ -12,10 +12,12 @@ from roundledger.protocol.related_runs import KeyVerdict
 
 
 def _has_inherited_pardon(state: LedgerState, index: ParticipantIndex, log_index: int) -> bool:
-    """Return whether the key was pardoned after `log_index`, and before the run was complete."""
-    end_index = state.completion_index or state.log_index + 1
-    return any(
-        log_index < item.log_index < end_index for item in state.audits.pardons.get(index, ())
+    """Return whether the conviction at `log_index` precedes the hand-over, and has ended.
+
+    A successor inherits such a key only together with that pardon or probation.
+    """
+    return log_index <= (state.handover_index or state.log_index) and any(
+        log_index < item.log_index for item in state.audits.pardons.get(index, ())
     )
 
 
