@@ -35,6 +35,20 @@ def import_all_modules():
             importlib.import_module(module.name)
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Start each long test first, on a worker of its own. xdist gives each worker one slice."""
+    if not hasattr(config, "workerinput"):
+        return
+    worker_count, total_count = config.workerinput["workercount"], len(items)
+    long_items = [item for item in items if item.get_closest_marker("long")][:worker_count]
+    items[:] = [item for item in items if item not in long_items]
+    start = 0
+    for worker_index, item in enumerate(long_items):
+        items.insert(start, item)
+        start += (total_count - start) // (worker_count - worker_index)
+
+
 def pytest_collection_finish(session):
     # A background job inherits an ignored SIGINT, and would pass that on to the commands it starts.
     signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client.context import ParticipantSettings
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.behaviors import (
     AuditHost,
     IgnoreAudits,
@@ -129,19 +130,22 @@ def compute_expected_checkpoints(recipe):
     return checkpoints
 
 
+@pytest.mark.long
 @pytest.mark.timeout(2 * TIMEOUT_SECONDS)
 @pytest.mark.parametrize("crash_mode", [None, *CrashMode])
 def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, crash_mode):
     crashes_leader = crash_mode is not None
     monkeypatch.setenv(crashing_leader.MODE_VARIABLE, str(crash_mode))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    faked_results = set()
-    for index, forgery in enumerate([RandomizeUpdate(), ScaleUpdate(-1)]):
-        owner = create_run(tmp_path / str(index), SETTINGS, text=TEST_TEXT)
-        crashes_path = owner.directory.path / crashing_leader.CRASHES_DIRECTORY
+    owners = [create_run(tmp_path / name, SETTINGS, text=TEST_TEXT) for name in "ab"]
+    crashes_paths = [owner.directory.path / crashing_leader.CRASHES_DIRECTORY for owner in owners]
+    for crashes_path in crashes_paths:
         crashes_path.mkdir()
-        run = run_with_forgery(owner, forgery, crashes_leader)
-        checkpoints, results, commands = asyncio.run(run)
+    forgeries = RandomizeUpdate(), ScaleUpdate(-1)
+    runs = map(run_with_forgery, owners, forgeries, [crashes_leader] * 2)
+    outcomes, faked_results = asyncio.run(run_concurrently(runs)), set()
+    for owner, crashes_path, outcome in zip(owners, crashes_paths, outcomes, strict=True):
+        checkpoints, results, commands = outcome
         assert checkpoints == compute_expected_checkpoints(owner.run.manifest.recipe)
         # An opening, an acceptance, a seal and a commit for each of nine computed rounds.
         assert len(list(crashes_path.iterdir())) >= 36 * crashes_leader

@@ -142,6 +142,7 @@ def test_init_refuses_a_dependence_on_set_order_in_4_percent_of_slots(tmp_path, 
     assert not (tmp_path / "run").exists()
 
 
+@pytest.mark.long
 def test_slot_that_depends_on_set_order_is_struck(tmp_path, install_plugin):
     install_plugin(f"{SET_ORDER} if round_number in (3, 4, 5, 6) and host_index == 0 else 100")
     owner = create_toy_run(path := tmp_path / "run")
@@ -184,6 +185,7 @@ def test_value_of_a_rare_hash_seed_convicts_nobody(tmp_path, install_plugin):
         assert wait_for_finality(path, 5)["conviction_count"] == 0
 
 
+@pytest.mark.long
 def test_value_of_one_volunteer_hash_seed_is_struck(tmp_path, install_plugin):
     install_plugin("101 if os.getenv('PYTHONHASHSEED') == '1' and round_number in (3, 4) else 100")
     owner = create_toy_run(path := tmp_path / "run")

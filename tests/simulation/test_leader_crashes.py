@@ -133,6 +133,7 @@ class CrashRun:
             )
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("operation_name", OPERATIONS)
 def test_leader_crash_at_every_write(operation_name, replica_count):

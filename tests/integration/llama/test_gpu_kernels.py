@@ -38,6 +38,7 @@ EXACT_OPCODE = re.compile(
         ["90", "128"],
     ],
 )
+@pytest.mark.long
 def test_interpreted_kernels_give_the_digests_of_the_cpu(arguments):
     command = [sys.executable, "-m", "tests.integration.llama.interpreted_gpu", *arguments]
     environment = os.environ | SINGLE_THREAD_ENVIRONMENT | {"TRITON_INTERPRET": "1"}
