@@ -338,3 +338,13 @@ def test_moving_upload_gets_half_of_the_time_to_its_deadline(
     send_slowly(transport, {"a": iter([20 if is_hedged else 14]), "b": iter([1])})
     loop.run_until_complete(session.call(NAMES, GET_STATUS, Read(), deadline_ms=deadline_ms))
     assert (loop.time() < 14) == is_hedged
+
+
+def test_node_that_only_lost_a_race_for_a_download_keeps_its_clients(loop, transport, session):
+    session.record_latency(GET_DELTA.name, 100)
+    call_node = transport.call
+    send_slowly(transport, {"a": iter([10]), "b": iter([1])})
+    loop.run_until_complete(session.call(NAMES, GET_DELTA, ObjectRead(0, 1, bytes(32))))
+    transport.call = call_node
+    read_status(loop, session)
+    assert transport.called_names == ["a"]

@@ -168,6 +168,12 @@ class CallSchedule:
         """Return its latency, which is negative for a long poll that ended early."""
         self._suspects.clear_node(node_name)
         self._stalls.clear_node(node_name)
+        if self._timing.deadline_ms == math.inf:
+            # A slower download shows a busy node. If its hosts left it, another would get twice
+            # the uploads for several rounds.
+            for name in self._start_ms:
+                if self._nodes[name].is_transferring:
+                    self._suspects.clear_node(name)
         return now_ms - max(self._start_ms.pop(node_name), self._reply_due_ms)
 
     def record_cancellation(self, now_ms: float) -> None:
