@@ -1,14 +1,13 @@
-"""Upgrade a run of release 0.1.0 by the changelog's steps, under load and with a dispute open.
+"""Upgrade a run of an earlier release by the changelog's steps, under load and in a dispute.
 
 python -m experiments.live_upgrade RELEASED/.venv/bin/roundledger DIRECTORY
 
-The old release creates the run, and its load test records and checks the whole history.
+The old release creates the run and supplies its load. Its volunteers must then be told to upgrade,
+and must finish the run with this release and the same state directories.
 """
 
 import json
-import re
 import shlex
-import shutil
 import subprocess
 import sys
 import time
@@ -21,6 +20,7 @@ from roundledger.owner.signing import Owner
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "upgrade.toml"
 NEW_COMMAND = [sys.executable, "-m", "roundledger"]
+VOLUNTEER_COUNT = 4
 TIMEOUT_SECONDS = 600
 
 
@@ -48,44 +48,43 @@ class LiveUpgrade(ExitStack):
         self._wait_for_status(lambda status: status["is_serving"])
         load = self._start_process("load", old_command, *self._load_arguments, "--attach", "--json")
         self._wait_for_status(lambda status: status["head_round"])
-        volunteer_outputs = {"old": self._start_volunteer("old", old_command)}
+        options = "--role", "both", "--count", VOLUNTEER_COUNT
+        report = run_command(old_command, "invite", self._run_path, *options)
+        invites = dict(zip(report["participant_indexes"], report["invites"], strict=True))
+        volunteers = [self._start_volunteer(old_command, *item) for item in invites.items()]
         status = self._wait_for_status(
             lambda status: status["final_round"] and status["open_dispute_count"]
         )
         print_progress(f"upgrading at head_round={status['head_round']}")
         stop_seconds = time.monotonic()
-        for node in nodes:
-            node.terminate()
+        for process in (*nodes, load):
+            process.terminate()
         exit_codes = {node.wait(TIMEOUT_SECONDS) for node in nodes}
         self._start_nodes(NEW_COMMAND, ("replica", "aggregator"))
         resumed_status = self._wait_for_status(lambda status: status["is_serving"])
         # Only now, so that resumed_status shows whether the dispute was still open.
         self._start_nodes(NEW_COMMAND, ("referee",))
         outage_seconds = time.monotonic() - stop_seconds
-        for path in self._run_path.glob("nodes/replica-*/data/history-1"):
-            shutil.rmtree(path)
-        volunteer_outputs["new"] = self._start_volunteer("new", NEW_COMMAND)
-        load.wait(TIMEOUT_SECONDS)
-        report = json.loads((self._directory / "load.out").read_text().splitlines()[-1])
+        for volunteer in volunteers:
+            volunteer.wait(TIMEOUT_SECONDS)
+        logs = [(self._directory / f"volunteer-{index}.log").read_text() for index in invites]
+        for item in invites.items():
+            self._start_volunteer(NEW_COMMAND, *item)
+        final_status = self._wait_for_status(lambda status: status["is_run_complete"])
         result = {
             "upgrade_round": status["head_round"] + 1,
             "open_disputes_after_upgrade": resumed_status["open_dispute_count"],
             "outage_seconds": round(outage_seconds, 1),
-            **{
-                name: report[name] for name in ("violation_messages", "due_slots", "lost_due_slots")
-            },
-            "fakes_finalized": report["fakes_finalized"],
-            "convictions": self._wait_for_status(bool)["conviction_count"],
-            "volunteers_in_last_round": [
-                name for name, path in volunteer_outputs.items() if self._is_in_last_round(path)
-            ],
-            **self._verify_result(),
+            "convictions": final_status["conviction_count"],
+            "volunteers_told_to_upgrade": sum("upgrade the client" in text for text in logs),
+            "volunteers_in_last_round": sum(map(bool, map(self._is_in_last_round, invites))),
+            "replayed_rounds": self._verify_result(),
         }
         return result | {
             "is_passed": exit_codes == {0}
-            and load.returncode == 0
             and result["open_disputes_after_upgrade"] > 0
-            and len(result["volunteers_in_last_round"]) == len(volunteer_outputs)
+            and result["volunteers_told_to_upgrade"] == VOLUNTEER_COUNT
+            and result["volunteers_in_last_round"] == VOLUNTEER_COUNT
         }
 
     def _start_process(self, name, command, *arguments):
@@ -103,12 +102,10 @@ class LiveUpgrade(ExitStack):
         paths = [path for role in roles for path in self._run_path.glob(f"nodes/{role}-*")]
         return [self._start_process(path.name, command, "node", path) for path in paths]
 
-    def _start_volunteer(self, name, command):
-        report = run_command(command, "invite", self._run_path, "--role", "both")
-        state_path = self._directory / f"{name}-volunteer"
-        arguments = "join", *report["invites"], "--audit", "--state-directory", state_path
-        self._start_process(state_path.name, command, *arguments)
-        return self._directory / f"{state_path.name}.out"
+    def _start_volunteer(self, command, participant_index, invite):
+        state_path = self._directory / f"volunteer-{participant_index}"
+        arguments = "join", invite, "--audit", "--state-directory", state_path
+        return self._start_process(state_path.name, command, *arguments)
 
     def _wait_for_status(self, condition):
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -120,8 +117,7 @@ class LiveUpgrade(ExitStack):
             time.sleep(0.05)
         raise TimeoutError(f"{self._url} had no matching status for {TIMEOUT_SECONDS} s")
 
-    def _is_in_last_round(self, output_path):
-        participant_index = re.search(r"as participant ([0-9]+)", output_path.read_text())[1]
+    def _is_in_last_round(self, participant_index):
         round_number = self._wait_for_status(bool)["final_round"]
         options = "--participant", participant_index, "--round", round_number
         output_options = "--output", self._directory / f"{participant_index}.proof"
@@ -132,23 +128,19 @@ class LiveUpgrade(ExitStack):
         return False
 
     def _verify_result(self):
-        """Raise unless both releases fetch, export and re-execute the run from round 1."""
-        url, key_options, replays = self._url, self._key_options, {}
-        for name, command in {"old": self._old_command, "new": NEW_COMMAND}.items():
-            checkpoint_path, export_path = (
-                self._directory / f"{name}-{kind}" for kind in ("checkpoint", "export")
-            )
-            run_command(command, "fetch", url, *key_options, "--output", checkpoint_path)
-            run_command(NEW_COMMAND, "verify", checkpoint_path, *key_options, "--url", url)
-            run_command(command, "export", export_path, "--url", url, *key_options)
-            replay = run_command(NEW_COMMAND, "replay", export_path, *key_options, "--reexecute")
-            replays[f"replayed_rounds_of_{name}_export"] = replay["final_rounds"]
-        return replays
+        """Fetch, export and re-execute the run from round 1, and return its number of rounds."""
+        url, key_options = self._url, self._key_options
+        checkpoint_path, export_path = self._directory / "checkpoint", self._directory / "export"
+        run_command(NEW_COMMAND, "fetch", url, *key_options, "--output", checkpoint_path)
+        run_command(NEW_COMMAND, "verify", checkpoint_path, *key_options, "--url", url)
+        run_command(NEW_COMMAND, "export", export_path, "--url", url, *key_options)
+        replay = run_command(NEW_COMMAND, "replay", export_path, *key_options, "--reexecute")
+        return replay["final_rounds"]
 
 
 def main():
     parser = create_parser(__doc__)
-    parser.add_argument("old_command", type=shlex.split, help="`roundledger` of release 0.1.0")
+    parser.add_argument("old_command", type=shlex.split, help="`roundledger` of an earlier release")
     parser.add_argument("directory", type=Path, help="a new directory for the run and the logs")
     parser.add_argument("--scenario", type=Path, default=SCENARIO_PATH, help="the load")
     arguments = parser.parse_args()

@@ -1,0 +1,46 @@
+# Priorities on a node's link
+
+**Problem.** Five machines with links of 25 Mbit/s and 50 ms buffers carried rounds that needed 12% of them. With 500 anonymous downloads of a checkpoint, 15 of 105 contributions
+committed, and there were six elections; with 50 downloads, 60 to 75 committed. TCP divides a link by connection, and readers had hundreds.
+Nothing may depend on a configured rate, and a machine's replica is another process than the aggregator that serves the downloads.
+
+**Method.** Real nodes with TLS in network namespaces, CUBIC, a user-space router with a drop-tail queue per link, 15 hosts and 8 s rounds. All shared four cores of a busy machine.
+The spare capacity is 88% of the five links, 13.75 MB/s. Each row is one run.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed number of simultaneous downloads | Not built. Ten per server already lost a third of the contributions, and ten slow readers would leave a fast link idle |
+| Pause downloads while a relay or a delta is in flight | Not built. At real size one always is, although they use an eighth of the link. It also does nothing for the replica's process |
+| Find the rate at which throughput stops growing | Not built. Socket buffers hide seconds of a slow link, and it cannot tell slow readers from a full link |
+| The delay of pings between nodes | Not built. A single machine has no peers, and a private network between servers hides the public link |
+| DSCP marks, or a kernel's low-priority congestion control | Not built. The first needs a queue that honours it, the second root |
+| Pace downloads in the node, at a rate found from `TCP_INFO` of their own connections | Chosen |
+
+A full link delays or drops the packets of nearly all connections, and a slow client only its own. So the node lowers the rate when two thirds of its samples show delay, loss or a backlog.
+Round traffic is not paced by that estimate, which can be wrong. Its bytes are a debt that pauses the downloads at once, without waiting for a signal.
+
+## What each step gave, with 500 readers
+
+| Step | Contributions | Elections | Readers' share of the spare capacity |
+|---|---|---|---|
+| Before | 15 of 105 | 6 | |
+| Smoothed round trip, +40% per 100 ms | 45 of 45, and then the nodes crashed on a closed socket | 1 | 37% |
+| The round trip of only the latest acknowledgements; at most +15% | 44 of 45 | 0 | 47% |
+| Quick return to the last congested rate; hosts' deltas unpaced | 75 of 75 | 0 | 63% |
+| No decrease during a burst of relays in either direction | 75 of 75 | 0 | 72% |
+| The same for 57 s each, with 50, 200 and 500 readers | 105 of 105 each | 0 | 78%, 79%, 78% |
+
+## Wrong guesses
+
+- **The kernel's smoothed round trip lags by seconds** on a paced connection, which gets three acknowledgements per turn. The rate overshot to 7.9 MB/s on a link of 3.1, and then fell to 1.0.
+  The number of acknowledgements between two readings lets one undo the smoothing.
+- **Relays that arrive delay the readers' acknowledgements,** which looked like a full outgoing link, and lowered the rate every 2 s.
+- **Clients that read nothing lowered the rate to its minimum.** An existing test with 200 of them timed out. A backlog now counts only on a connection that moves.
+- **Growth must be slow just above the last congested rate.** Behind the load test's proxy, whose buffers hide a second of the link, a symmetric gain reached 14 MB/s on a link of 3.1, and caused two elections.
+
+## Limits
+
+With buffers of 5 ms, which hold ten packets, 74 of 75 contributions committed with one election, and readers got 35%: every burst loses packets.
+The first download after a start takes about 3 s to reach 1 Gbit/s. Without a configured rate, relays are not paced, so they can still delay consensus; see [full links](relays-on-full-links.md).
