@@ -7,6 +7,7 @@ from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.protocol import entries, orders
+from roundledger.protocol.closing import ClosingReason
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.signatures import Signed
@@ -262,3 +263,17 @@ def test_probation_that_the_hand_over_starts_is_inherited():
     successor.apply(parent.build_report())
 
     assert not successor.state.convictions
+
+
+def test_false_pass_that_a_restore_lost_is_counted_once_a_report_shows_it():
+    parent = RunScript()
+    parent.finalize_round()
+    closing = parent.build_closing(reason=ClosingReason.RESTORED)
+    successor = RunScript(build_successor(parent.keyed_run, build_finalization(parent)))
+    successor.apply(closing)
+    successor.finalize_round()
+    reexecute_final_header(parent, parent.finalize_round(fakes=[0]))
+
+    successor.apply(parent.build_report(None))
+
+    assert [(i.unaudited_count, i.false_passer_count) for i in successor.get_statuses()] == [(0, 1)]

@@ -34,7 +34,7 @@ class AncestorStatus(NamedRecord, frozen=True, kw_only=True):
     """What a ledger has logged about the checkpoint that it inherits from run `run_id`."""
 
     advisories: tuple[Advisory, ...] = ()
-    # Inherited keys with a false pass in a later run, whose passes that run has not yet voided.
+    # Keys with a false pass that a later run has logged, and whose passes this one still counts.
     false_passer_count: Unsigned = 0
     # That run is retired or restored, so its servers have nothing more to tell.
     is_closed: bool = False

@@ -90,8 +90,8 @@ def describe_audits(finalization: Finalization) -> list[str]:
 
 def describe_false_passers(status: AncestorStatus) -> str:
     return (
-        f"{status.false_passer_count:,} of its keys signed a false pass in a later run, and its "
-        "counts still include their passes."
+        f"{status.false_passer_count:,} of its keys signed a false pass that only a later run has "
+        "logged, and its counts still include their passes."
     )
 
 

@@ -6,7 +6,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from roundledger.protocol.certificates import AncestorStatus
-from roundledger.protocol.related_runs import merge_statuses
+from roundledger.protocol.related_runs import KeyVerdict, merge_statuses
 from tests.oracle.frozen.related_runs.state import Ancestor
 from tests.oracle.frozen.related_runs.verdicts import list_verdicts
 from tests.oracle.frozen.state import LedgerState
@@ -53,19 +53,34 @@ def update_ancestors(
     return result
 
 
+def _is_uncounted(state: LedgerState, depth: int, verdict: KeyVerdict) -> bool:
+    """Return whether the counts of the ancestor at `depth` ignore the false pass of `verdict`."""
+    ancestor = state.related.ancestors[depth]
+    if verdict.run_id == ancestor.link.run_id:  # A restore can have closed the run without it.
+        closing = state.related.closings.get(verdict.run_id)
+        return closing is not None and not any(
+            item.has_false_pass and item.verdict_id == verdict.verdict_id
+            for item in closing.body.verdicts
+        )
+    return (
+        verdict.is_inherited
+        and verdict.verdict_id not in ancestor.recounted_ids
+        and all(item.link.run_id != verdict.run_id for item in state.related.ancestors[depth:])
+    )
+
+
 def list_ancestor_statuses(state: LedgerState) -> tuple[AncestorStatus, ...]:
     """Return what certificates say about the ancestors."""
     ancestors = list(takewhile(lambda item: item.status, state.related.ancestors))
     verdicts = list_verdicts(state) if ancestors else ()
-    false_passes = [item for item in verdicts if item.has_false_pass and item.is_inherited]
+    false_passes = [item for item in verdicts if item.has_false_pass]
     own_count, statuses = count_own_ancestors(state), []
     for depth, ancestor in enumerate(ancestors):
         assert ancestor.status
-        earlier_ids = {item.link.run_id for item in state.related.ancestors[depth:]}
         indexes = {
             item.conviction.participant_index
             for item in (false_passes if depth < own_count else ())
-            if item.run_id not in earlier_ids and item.verdict_id not in ancestor.recounted_ids
+            if _is_uncounted(state, depth, item)
         }
         count = max(len(indexes), ancestor.status.false_passer_count)
         statuses.append(replace(ancestor.status, false_passer_count=count))
