@@ -20,7 +20,7 @@ from tests.cluster.support import SYNTHETIC_TRAINING, start_test_run
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.commands import TIMEOUT_SECONDS
-from tests.support.convictions import get_convictions
+from tests.support.convictions import get_convictions, list_convictions
 from tests.support.runs import TEST_TEXT, build_test_run
 
 
@@ -141,8 +141,10 @@ class _Director:
         assert get_convictions(state).keys() == {
             key for key, item in self._parties.items() if item.offences
         }
-        for index, conviction in get_convictions(state).items():
-            party = self._parties[index]
+        for conviction in list_convictions(state):
+            party = self._parties[index := conviction.participant_index]
+            if conviction.offence not in (Offence.FALSE_HEADER, Offence.FALSE_OPERATION):
+                assert state.convictions.get(index) == conviction, "only a false result ends"
             # Another cheater's conviction strikes a slot that this one faked as its substitute,
             # and the referee's check of that slot can precede this one's dispute.
             host_index = conviction.slot.host_index

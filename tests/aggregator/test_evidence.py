@@ -13,6 +13,7 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
+from tests.support.convictions import get_convictions
 
 CHEATER = 3
 
@@ -85,7 +86,7 @@ async def test_a_header_under_other_exclusions_is_no_equivocation_and_hides_none
     lost = key.sign(cluster.state.run_id, first.body, bytes(32))
     get_detector(cluster, 0).add_headers([lost, second, lost])
     await asyncio.sleep(5)
-    assert not cluster.state.convictions
+    assert not get_convictions(cluster.state)
     get_detector(cluster, 0).add_headers([first])
     await asyncio.sleep(5)
     assert CHEATER in cluster.state.convictions

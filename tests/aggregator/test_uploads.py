@@ -20,6 +20,7 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, verify_chunk
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 
 OVERLAPPING_GROUPS = ((0, 1, 2), (3, 0, 1), (2, 3, 0))
 
@@ -65,7 +66,7 @@ async def test_invalid_uploads_store_no_update():
     assert not any(cluster.list_files(index, "uploads") for index in cluster.indexes)
     assert await cluster.send_upload(0, upload, wait_ms=1000) == "accepted"
     await asyncio.sleep(1)
-    assert not cluster.state.convictions
+    assert not get_convictions(cluster.state)
 
 
 @run_simulated

@@ -16,6 +16,7 @@ from roundledger.storage.snapshot import replace_segment
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, ScriptedReplica, create_archive, run_simulated
 from tests.simulation import disk
+from tests.support.convictions import get_convictions
 
 TWO_STRIPES = {"parameter_count": 8200, "stripe_groups": ((0, 1, 2),) * 2}
 
@@ -47,7 +48,7 @@ def corrupt_next_message(cluster, corrupted_type, corrupt_message):
 async def check_every_disk(cluster):
     await cluster.finalize_rounds()
     await cluster.wait_for_history()
-    assert not cluster.state.convictions
+    assert not get_convictions(cluster.state)
     cluster.restart_nodes()
     await cluster.wait_until_ready()
     for index in cluster.indexes:

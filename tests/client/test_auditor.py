@@ -299,5 +299,5 @@ def test_auditor_starts_again_when_a_wrong_header_is_corrected():
         cluster.start_participant(0)
         return await wait_for_completion(cluster)
 
-    assert not cluster.loop.run(run_scenario()).convictions
+    assert not get_convictions(cluster.loop.run(run_scenario()))
     assert cluster.list_events(RequestFailed, 100) and cluster.list_events(AuditPassed, 100)

@@ -178,7 +178,7 @@ class LossyRun:
         self._are_node_links_lossy = are_node_links_lossy
         self._has_woken = False
         self._transmit, cluster.network.transmit = cluster.network.transmit, self._transmit_message
-        assert not cluster.loop.run(self._run_scenario()).convictions
+        assert not get_convictions(cluster.loop.run(self._run_scenario()))
         headers = {event.header for event in cluster.list_events(HeaderSigned)}
         assert len(headers) == len({header.slot for header in headers})
         self.final_slots = {

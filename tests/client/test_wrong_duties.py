@@ -18,6 +18,7 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.support.convictions import get_convictions
 
 HOST_INDEXES = (0, 1, 2)
 WRONG_DIGEST = b"\1" * 32
@@ -49,7 +50,7 @@ def run_with_wrong_replies(edit_reply, action=None):
             cluster.start_participant(index)
         return await wait_for_completion(cluster)
 
-    assert not cluster.loop.run(run_scenario()).convictions
+    assert not get_convictions(cluster.loop.run(run_scenario()))
     rounds = cluster.observer.final_rounds
     assert [len(item.contributions) for item in rounds] == [len(HOST_INDEXES)] * 4
 
@@ -94,5 +95,5 @@ def test_one_transient_error_convicts_no_auditor(monkeypatch):
         return await wait_for_completion(cluster)
 
     monkeypatch.setattr(ProgramRunner, "reexecute_header", miscompute_once)
-    assert not cluster.loop.run(run_scenario()).convictions
+    assert not get_convictions(cluster.loop.run(run_scenario()))
     assert any("different results" in item.message for item in cluster.list_events(RequestFailed))

@@ -15,6 +15,7 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.support.convictions import get_convictions
 
 
 @pytest.mark.parametrize("error_type", [RoundClosedError, StaleBaseError, InvalidRequestError])
@@ -33,7 +34,7 @@ def test_host_repeats_a_refused_upload_while_its_duties_list_the_slot(error_type
         return await wait_for_completion(cluster)
 
     with patch.object(Service, "dispatch", refuse_early_uploads):
-        assert not cluster.loop.run(run_scenario()).convictions
+        assert not get_convictions(cluster.loop.run(run_scenario()))
     assert_final_lineage(cluster, [[0], [0]])
     started_rounds = [event.slot.round_number for event in cluster.list_events(SlotStarted, 0)]
     assert started_rounds == [1, 1, 1, 2]

@@ -38,7 +38,7 @@ async def start_checked_run(path, **options):
         await wait_for_rounds(test_run)
         await export_run(test_run.connection.session, test_run.run, path / "export")
     report = replay_export(path / "export", test_run.run.manifest.owner_key)
-    assert report.final_rounds >= 6 and not report.convictions
+    assert report.final_rounds >= 6 and not (report.convictions or report.probations)
 
 
 def test_wrong_commit_and_wrong_state_heal_without_a_supervisor(tmp_path):

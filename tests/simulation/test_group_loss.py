@@ -15,6 +15,7 @@ from tests.client.scenarios import (
 )
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.loop import wait_until
+from tests.support.convictions import get_convictions
 
 HOST_COUNT = 3
 
@@ -72,7 +73,7 @@ def test_final_rounds_outside_the_archive_are_reexecuted(stripe_count, has_archi
         await check_every_copy(cluster)
         return state
 
-    assert not cluster.loop.run(run_scenario()).convictions
+    assert not get_convictions(cluster.loop.run(run_scenario()))
     assert_final_lineage(cluster, [range(HOST_COUNT)] * 6)
 
 
@@ -102,5 +103,5 @@ def test_non_final_rounds_are_reexecuted_in_order_and_expose_a_fake(seed=0):
         await check_every_copy(cluster)
         return state
 
-    assert list(cluster.loop.run(run_scenario()).convictions) == [HOST_COUNT]
+    assert list(get_convictions(cluster.loop.run(run_scenario()))) == [HOST_COUNT]
     assert_final_lineage(cluster, [range(HOST_COUNT)] * 5)
