@@ -1,7 +1,9 @@
 """A key's first false header costs its work, and the key returns on probation."""
 
 import pytest
+from msgspec.structs import replace
 
+from roundledger.ledger.conditions import find_seal_blocker
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.protocol import entries
 from roundledger.protocol.orders import Pardon
@@ -14,6 +16,7 @@ from roundledger.protocol.probation import (
 )
 from roundledger.protocol.rules import LATEST_REVISION
 from tests.audits.script import FIRST_AUDITOR, AuditScript
+from tests.ledger.script import build_cached_run
 
 FAULTY = 0
 
@@ -164,3 +167,14 @@ def test_successor_inherits_the_status(is_active):
     assert (FAULTY in script.state.active_auditors) != is_active
     disprove_header(script)
     assert get_status(script) is ProbationStatus.EXHAUSTED
+
+
+def test_complete_round_does_not_wait_for_a_returned_key_whose_slot_it_has_struck():
+    policy = replace(create_script().state.policy, seal_when_complete=True, round_ms=10**6)
+    script = create_script(keyed_run=build_cached_run(policy))
+    round_ = script.open_round()
+    script.accept_hosts(fakes=[FAULTY])
+    script.reexecute_header(script.get_header(1, FAULTY))
+    script.advance_time(policy.window_ms)
+    assert get_status(script) is ProbationStatus.ACTIVE
+    assert find_seal_blocker(script.state, round_, script.time_ms) is None

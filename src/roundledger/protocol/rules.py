@@ -55,6 +55,8 @@ class Rules:
     waits_for_established_auditors: bool = False
     # Newly drawn auditors re-execute the final contributions of a convicted key.
     audits_final_work: bool = False
+    # `seal_when_complete` does not wait for a host that cannot fill its struck slot again.
+    seals_without_removed_hosts: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -89,4 +91,5 @@ REVISION_2 = replace(
     grants_probation=True,
     waits_for_established_auditors=True,
     audits_final_work=True,
+    seals_without_removed_hosts=True,
 )

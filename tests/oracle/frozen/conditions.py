@@ -53,10 +53,11 @@ def find_seal_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocke
         return Blocker("recomputation", f"{name} has {unfilled_count} slots left to recompute")
     if round_.has_roster:
         return None
+    excused_hosts = round_.removed_hosts if state.rules.seals_without_removed_hosts else set()
     is_complete = (
         state.policy.seal_when_complete
         and filled_count > 0
-        and state.active_hosts <= round_.host_indexes
+        and state.active_hosts - round_.host_indexes <= excused_hosts
     )
     if time_ms < round_.deadline_ms and not is_complete:
         return Blocker("deadline", f"{name} takes updates for {round_.deadline_ms - time_ms} ms")
