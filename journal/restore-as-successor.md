@@ -29,7 +29,8 @@ and the successor cannot certify a round of its parent. What is left is to lose 
 ## Details that were wrong at first
 
 - The longest ledger is not the newest. Restored replicas append empty entries at indexes that the lost ledger had used. The sources are ranked by the latest certified link that their hash chain contains, then by their non-empty entries.
-- A certificate lists advisories but no convictions, so a volunteer's certificate cannot bar a key. Volunteers also keep the cosigned report of verdicts, and submit it to the successor.
+- A certificate lists advisories but no convictions, so a volunteer's certificate cannot bar a key. Volunteers also keep the cosigned report of verdicts, and submit it to the successor. That report first lacked advisories and withdrawals, and a probation in it counted as a pardon.
+- An open challenge of a final round was dropped silently. A backup lacks the base weights to re-execute it, and a plain refusal would let one auditor block every restore, so `--round` accepts it.
 - A replica that answered `not_found` counted as lost, so a live run of an earlier release could have been closed. Any answer but that of a restored replica now refuses.
 - Data directories of earlier releases have no stamp, so their replicas did not notice the copy and went on. All 11 stored runs showed that. `restore` now marks them before it starts them.
 - An export's entries after its certificate are not authenticated, and are ignored. A certificate that lacks a known key replacement counts only if the ledger contains it.

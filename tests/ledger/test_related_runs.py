@@ -4,12 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.ledger.authentication import verify_command_signatures
-from roundledger.ledger.certification import list_key_replacements
+from roundledger.ledger.certification import list_key_replacements, list_withdrawals
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.protocol import entries, orders
 from roundledger.protocol.closing import ClosingReason
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
+from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from roundledger.protocol.signatures import Signed
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import build_final_slot, build_finalization, reexecute_final_header
@@ -42,10 +43,12 @@ class RunScript(AuditScript):
     def build_report(self, round_number=1):
         report = sign_report(
             self.keyed_run,
+            advisories=tuple(self.state.advisories),
             finalization=build_finalization(self, round_number) if round_number else None,
             is_retired=self.state.is_retired,
             key_replacements=list_key_replacements(self.state),
             verdicts=list_verdicts(self.state),
+            withdrawals=list_withdrawals(self.state),
         )
         return entries.RecordReport(report)
 
@@ -244,7 +247,8 @@ def test_pardon_between_the_last_round_and_the_hand_over_is_inherited():
     assert not successor.state.convictions
 
 
-def test_probation_that_the_hand_over_starts_is_inherited():
+def create_probation():
+    """Return a run whose hand-over has started the probation of host 2."""
     parent = RunScript(host_count=3)
     parent.finalize_round()
     parent.run_rounds(fakes=[2])
@@ -258,11 +262,47 @@ def test_probation_that_the_hand_over_starts_is_inherited():
     parent.run_planner()
     assert parent.state.audits.is_on_probation(2)
     assert parent.time_ms < parent.state.audits.probations[2].start_ms
-    successor = parent.hand_over(host_count=3)
+    return parent
+
+
+def test_probation_that_the_hand_over_starts_is_inherited():
+    parent = create_probation()
+    successor = parent.hand_over()
+    inherited = InheritedProbation(is_active=True, participant_index=2)
+    successor.apply_order(InheritProbation(inherited))
+    successor.enroll(2)
 
     successor.apply(parent.build_report())
 
     assert not successor.state.convictions
+
+
+def test_probation_that_a_restore_has_lost_starts_again():
+    parent = create_probation()
+    successor = parent.hand_over(host_count=3)
+
+    successor.apply(parent.build_report(None))
+
+    assert list(successor.state.convictions) == [2]
+    successor.advance_time(successor.state.policy.window_ms)
+    successor.run_planner()
+    assert successor.state.audits.is_on_probation(2) and not successor.state.convictions
+
+
+@pytest.mark.parametrize("is_closing_first", [False, True])
+def test_report_without_a_round_adds_what_the_closing_statement_lacks(is_closing_first):
+    parent, successor, fake = create_lineage()
+    closing = parent.build_closing()
+    reexecute_final_header(parent, fake)
+    parent.apply_order(orders.Withdraw(1, None, "reason", None, None))
+    report = parent.build_report(None)
+
+    for command in (closing, report) if is_closing_first else (report, closing):
+        successor.apply(command)
+
+    (status,) = successor.get_statuses()
+    assert len(status.advisories) == len(status.withdrawals) == 1
+    successor.expect_rejection(report, "already holds")
 
 
 def test_false_pass_that_a_restore_lost_is_counted_once_a_report_shows_it():

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.recovery.history import select_round
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
 from roundledger.protocol.certificates import CertificateEvidence, Cosignature
 from roundledger.protocol.closing import ClosingReason, verify_closing
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import ExcludeData, Pause
 from roundledger.protocol.takedowns import ChunkRange
@@ -21,6 +23,8 @@ from roundledger.server.config import NodeDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
 from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.proof_files import read_proof_file, write_proof_file
+from tests.audits.test_revision import build_final_slot, build_finalization
+from tests.ledger.test_related_runs import AUDITOR, RunScript
 from tests.support.commands import (
     list_orders,
     list_reader_options,
@@ -125,7 +129,8 @@ def test_export_supplies_the_later_rounds_participants_and_takedowns(lost):
 
 
 def test_checkpoint_supplies_its_weights_and_the_schedule_continues(lost):
-    run_json("restore", lost.backup, lost.new, "--from", lost.checkpoint)
+    result = run_command("restore", lost.backup, lost.new, "--from", lost.checkpoint)
+    assert "1 exclusion orders that no ledger has. The new run starts paused" in result.stderr
     manifest, fetched = Owner(lost.new).run.manifest, load_checkpoint(lost.checkpoint, None)
     assert manifest.initial_checkpoint.stripe_weights == fetched.checkpoint.stripe_weights
     assert manifest.parent.round_number == manifest.initial_step_count == lost.last_round
@@ -138,6 +143,17 @@ def test_certified_rounds_are_given_up_only_on_request(lost):
     run_json(*arguments, "--round", lost.backup_round)
     assert read_closing(lost).final_round == lost.last_round
     assert Owner(lost.new).run.manifest.parent.round_number == lost.backup_round
+
+
+def test_open_challenge_of_a_final_round_needs_the_round_option():
+    script = RunScript()
+    fake = script.finalize_round(fakes=[0])
+    certificate = SimpleNamespace(finalization=build_finalization(script))
+    history = SimpleNamespace(state=script.state, certificate=certificate)
+    assert select_round(history) == 1
+    script.apply(script.build_challenge(AUDITOR, fake, final_slot=build_final_slot(script, fake)))
+    with pytest.raises(ConfigurationError, match=rf"round 1 is open.*\[0, {AUDITOR}\]"):
+        select_round(history)
 
 
 def test_successor_refuses_lost_orders_and_keeps_the_exclusions_of_owner_directory(lost):

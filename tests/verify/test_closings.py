@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.related_runs import GET_CLOSINGS
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -148,7 +149,7 @@ def test_url_that_now_serves_the_successor_supplies_the_statement(
         return refresh_from_successor(session, findings)
 
     def add_closing(endpoint, request, reply):
-        return replace(reply, closings=(closing,))
+        return replace(reply, closings=(closing,)) if endpoint is GET_CLOSINGS else reply
 
     with pytest.raises(UnavailableError, match="no closing statement"):
         successor.query_cluster(refresh)

@@ -74,7 +74,7 @@ def restore_run(
 
     from roundledger.owner.creation import format_run_file
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.recovery.history import recover_history
+    from roundledger.owner.recovery.history import recover_history, select_round
     from roundledger.owner.recovery.restore import Restoration
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
@@ -92,7 +92,7 @@ def restore_run(
         history = recover_history(owner.run, sources)
         print_notes(*_describe_history(history))
         restoration = Restoration(owner, sources, history, print_notes)
-        round_number = round_number or history.certificate.finalization.round_number
+        round_number = round_number or select_round(history)
         path = successor.run_file_path
         is_drafted = path.exists()
         settings = (

@@ -1,4 +1,4 @@
-"""Carries a run's convictions to its successor, which a restore may have left without them."""
+"""Carries a run's convictions, advisories and withdrawals to its successor after a restore."""
 
 import asyncio
 from contextlib import suppress
@@ -22,7 +22,7 @@ _SUFFIX = f".{_FILE_KIND}"
 
 
 class VerdictReports:
-    """Keeps the cosigned report of `run` beside `key_path`, once it has a verdict."""
+    """Keeps the cosigned report of `run` beside `key_path`, once it has such a record."""
 
     def __init__(self, run: Run, key_path: Path) -> None:
         self._run = run
@@ -32,9 +32,9 @@ class VerdictReports:
 
     async def renew_report(self, session: Session) -> None:
         report = (await session.call_replica(GET_VERDICTS, VerdictsRead())).report
-        saved_count = len(self._saved.notice.body.verdicts) if self._saved else 0
-        # Verdicts only accumulate, so a shorter list is that of a replica that lags or is a copy.
-        if report != self._saved and len(report.notice.body.verdicts) >= max(1, saved_count):
+        saved_count = _count_records(self._saved) if self._saved else 0
+        # Records only accumulate, so a shorter report is that of a replica that lags or is a copy.
+        if report != self._saved and _count_records(report) >= max(1, saved_count):
             with suppress(RoundledgerError, OSError):  # The directory may be read-only or full.
                 await asyncio.to_thread(write_record_file, self._path, _FILE_KIND, report)
                 self._saved = report
@@ -57,6 +57,11 @@ class VerdictReports:
             if report.manifest.body.owner_key == manifest.owner_key
             and report.manifest != self._run.signed_manifest
         ]
+
+
+def _count_records(report: VerdictReport) -> int:
+    notice = report.notice.body
+    return len(notice.verdicts) + len(notice.advisories) + len(notice.withdrawals)
 
 
 def _read_report(path: Path) -> VerdictReport | None:

@@ -17,6 +17,7 @@ _CLOSED_COMMANDS = (
     RequestRechecks,
 )
 _CLOSED_ACTIONS = (orders.Withdraw, orders.Pardon)
+UNSETTLED_REASON = "a dispute or a recheck is open"
 
 
 def check_retirement(state: LedgerState) -> None:
@@ -26,9 +27,7 @@ def check_retirement(state: LedgerState) -> None:
     audits = state.audits
     has_rechecks = audits.rechecks or audits.final_ranges or audits.final_audits
     if state.disputes or state.suspicions or has_rechecks:
-        raise RejectedCommandError(
-            "a dispute or a recheck is open; try again once a referee has settled it"
-        )
+        raise RejectedCommandError(f"{UNSETTLED_REASON}; try again once a referee has settled it")
 
 
 def check_not_retired(state: LedgerState, command: entries.Command) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from roundledger.client.connection import connect_run
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.ledger.retirement import UNSETTLED_REASON
 from roundledger.owner.orders import fetch_orders, issue_actions
 from roundledger.owner.parent import find_disputed_round
 from roundledger.owner.signing import Owner
@@ -20,12 +21,14 @@ from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.orders import EndRun, HandOver, Retire, Withdraw
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.closing_files import CLOSING_NAME, write_closing_file
 from roundledger.verify.downloads import fetch_current_certificate
 from roundledger.verify.fetch import find_fully_verified
 
 POLL_INTERVAL_SECONDS = 0.2
+RETRY_INTERVAL_SECONDS = 2
 
 
 async def retire_run(
@@ -37,9 +40,15 @@ async def retire_run(
     is_ended = any(isinstance(action, EndRun | HandOver) for action in actions)
     if not (is_ended or (await Reader(session).fetch_status()).is_run_complete):
         raise ConfigurationError("the run is still training; run `roundledger end` first")
-    if Retire() not in actions:
+    while Retire() not in actions:
         await _wait_for_verdicts(session, report_note)
-        await issue_actions(session, owner, [Retire()])
+        try:
+            await issue_actions(session, owner, [Retire()])
+            break
+        except InvalidRequestError as error:  # The leader requests rechecks in batches.
+            if UNSETTLED_REASON not in str(error):
+                raise
+        await asyncio.sleep(RETRY_INTERVAL_SECONDS)
     handover = next((item for item in reversed(actions) if isinstance(item, HandOver)), None)
     successor_run_id = await _find_successor(owner, handover, report_note) if handover else None
     statement = await _build_statement(session, owner, handover, successor_run_id)

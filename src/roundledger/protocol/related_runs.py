@@ -6,9 +6,9 @@ from roundledger.protocol.certificates import AncestorStatus, Cosigned, Finaliza
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord
 from roundledger.protocol.enrollment import InviteId
-from roundledger.protocol.history import Conviction
+from roundledger.protocol.history import Advisory, Conviction
 from roundledger.protocol.manifest import Manifest, SignedManifest, compute_run_id
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed
 
 
@@ -21,6 +21,8 @@ class KeyVerdict(NamedRecord, frozen=True, kw_only=True):
     invite_key: PublicKey
     # The participant may have taken part in the parent of run `run_id`.
     is_inherited: bool = False
+    # In the reporting run.
+    is_on_probation: bool = False
     # The conviction precedes the reporting run's hand-over, so its successor inherits the pardon.
     is_pardoned: bool = False
     run_id: Digest
@@ -35,12 +37,15 @@ class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
 
     DOMAIN = "verdict-notice"
 
+    # Of all rounds, as `withdrawals`.
+    advisories: tuple[Advisory, ...] = ()
     # Of the requested round, if any.
     finalization: Finalization | None = None
     is_retired: bool = False
     key_replacements: tuple[Signed[Order], ...] = ()
     # The run's own, pardoned or not, and those that it has logged from related runs.
     verdicts: tuple[KeyVerdict, ...] = ()
+    withdrawals: tuple[Withdraw, ...] = ()
 
 
 class VerdictReport(NamedRecord, frozen=True, kw_only=True):

@@ -44,6 +44,8 @@ class VerifiedCertificate:
     handover_order: Signed[Order] | None = field(default=None, compare=False)
     # The owner's verified statement that the run has no further round or verdict.
     closing: Signed[ClosingStatement] | None = field(default=None, compare=False)
+    # What a successor has logged of the run. After a restore it can exceed the closing statement.
+    logged_status: AncestorStatus | None = field(default=None, compare=False)
 
     @property
     def finalization(self) -> Finalization:
@@ -61,15 +63,19 @@ class VerifiedCertificate:
         return bool(self.list_advisories() or self.list_withdrawals())
 
     def list_advisories(self) -> list[Advisory]:
-        """Include those of the closing statement, as `list_withdrawals` does."""
+        """Include those of the closing statement and a successor, as `list_withdrawals` does."""
         number = self.finalization.round_number
         later = self.closing.body.list_advisories(number) if self.closing else ()
-        return list(dict.fromkeys((*self.finalization.advisories, *later)))
+        logged = self.logged_status.advisories if self.logged_status else ()
+        relevant = (item for item in logged if item.slot.round_number <= number)
+        return list(dict.fromkeys((*self.finalization.advisories, *later, *relevant)))
 
     def list_withdrawals(self) -> list[Withdraw]:
         number = self.finalization.round_number
         later = self.closing.body.list_withdrawals(number) if self.closing else ()
-        return list(dict.fromkeys((*self.finalization.withdrawals, *later)))
+        logged = self.logged_status.withdrawals if self.logged_status else ()
+        relevant = (item for item in logged if item.includes_round(number))
+        return list(dict.fromkeys((*self.finalization.withdrawals, *later, *relevant)))
 
     def list_logged_ancestors(self) -> tuple[AncestorStatus, ...]:
         """Include what the ledger had logged by its closing."""

@@ -1,9 +1,11 @@
 """What `roundledger verify` establishes about a file, and what it leaves unchecked."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
 from roundledger.protocol.contributions import Slot
@@ -142,7 +144,13 @@ async def refresh_from_successor(session: Session, findings: Findings) -> Findin
             "the server has another run, and no closing statement of run "
             f"{findings.run.run_id.hex()}"
         )
-    return findings
+    certificate, run = findings.certificate, findings.run
+    with suppress(NotFoundError):  # The successor has no final round yet.
+        latest = await Reader(session).fetch_certificate(None)
+        for status in verify_certificate(latest, run.manifest.owner_key).finalization.ancestors:
+            if status.run_id == run.run_id:
+                certificate = replace(certificate, logged_status=status)
+    return replace(findings, certificate=certificate)
 
 
 def verify_file(path: Path, owner_key: PublicKey) -> Findings:

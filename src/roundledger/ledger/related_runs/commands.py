@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import record_disproved_pass
+from roundledger.ledger.audits.probation import grant_probation
 from roundledger.ledger.related_runs.ancestors import (
     count_own_ancestors,
     find_depth,
@@ -22,9 +23,10 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.closing import ClosingStatement, build_closed_status
 from roundledger.protocol.entries import RecordClosing, RecordReport
-from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.history import Advisory, Conviction, Offence
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Manifest, compute_run_id
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.related_runs import KeyVerdict, VerdictReport, build_status
 
 
@@ -40,6 +42,28 @@ class _Effect:
     is_from_ancestor: bool = False
 
 
+def _add_records(
+    ancestor: Ancestor, advisories: Sequence[Advisory] = (), withdrawals: Sequence[Withdraw] = ()
+) -> Ancestor:
+    """Add those that affect the continued round. They become part of the first status."""
+    number, status = ancestor.link.round_number, ancestor.status
+    advisories = (
+        *(status.advisories if status else ()),
+        *ancestor.early_advisories,
+        *(i for i in advisories if i.slot.round_number <= number),
+    )
+    withdrawals = (
+        *(status.withdrawals if status else ()),
+        *ancestor.early_withdrawals,
+        *(i for i in withdrawals if i.includes_round(number)),
+    )
+    advisories, withdrawals = tuple(dict.fromkeys(advisories)), tuple(dict.fromkeys(withdrawals))
+    if status is None:
+        return replace(ancestor, early_advisories=advisories, early_withdrawals=withdrawals)
+    status = replace(status, advisories=advisories, withdrawals=withdrawals)
+    return replace(ancestor, status=status, early_advisories=(), early_withdrawals=())
+
+
 def _build_ancestor_effect(
     state: LedgerState,
     depth: int,
@@ -50,6 +74,7 @@ def _build_ancestor_effect(
 ) -> _Effect:
     run_id = state.related.ancestors[depth].link.run_id
     ancestors = update_ancestors(state.related.ancestors, depth, statuses, as_of_index)
+    ancestors = list(map(_add_records, ancestors))
     # A stranger's run could name any key of this one.
     if manifest.owner_key != state.manifest.owner_key or depth >= count_own_ancestors(state):
         verdicts = ()
@@ -60,12 +85,12 @@ def _build_ancestor_effect(
 
 
 def _judge_other_round(state: LedgerState, depth: int, report: VerdictReport) -> _Effect:
-    """A volunteer's report from before a restore can add verdicts and advisories, but no count."""
-    notice, ancestor = report.notice.body, state.related.ancestors[depth]
-    advisories = notice.finalization.advisories if notice.finalization else ()
-    advisories = tuple(i for i in advisories if i.slot.round_number <= ancestor.link.round_number)
-    statuses = [replace(ancestor.status, advisories=advisories)] if ancestor.status else []
-    return _build_ancestor_effect(state, depth, report.manifest.body, statuses, 0, notice.verdicts)
+    """A volunteer's report from before a restore can add records, but changes no count."""
+    notice = report.notice.body
+    effect = _build_ancestor_effect(state, depth, report.manifest.body, (), 0, notice.verdicts)
+    ancestors = effect.ancestors
+    ancestors[depth] = _add_records(ancestors[depth], notice.advisories, notice.withdrawals)
+    return effect
 
 
 def _judge_report(state: LedgerState, report: VerdictReport) -> _Effect:
@@ -146,8 +171,10 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
     counts[effect.run_id] = max(len(replacements), counts.get(effect.run_id, 0))
     for verdict in effect.verdicts:
         # No pardon restores a voided pass, so a successor's pardon does not hold in its ancestors.
-        is_pending = not (effect.is_from_ancestor and verdict.is_pardoned)
-        imported = ImportedVerdict(verdict, state.log_index, is_pending)
+        has_ended = effect.is_from_ancestor and verdict.is_pardoned
+        is_probation = has_ended and verdict.is_on_probation
+        is_pending = is_probation or not has_ended
+        imported = ImportedVerdict(verdict, state.log_index, is_pending, is_probation)
         related.verdicts.setdefault(verdict.conviction.participant_index, []).append(imported)
     convict_enrolled_keys(state, [item.conviction.participant_index for item in effect.verdicts])
     if statuses != list_ancestor_statuses(state):
@@ -157,20 +184,28 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
 def convict_enrolled_keys(state: LedgerState, indexes: Sequence[ParticipantIndex]) -> None:
     """Apply the pending verdicts on `indexes`. Call also after an enrollment."""
     verdicts: list[KeyVerdict] = []
+    probations: list[KeyVerdict] = []
     for index in filter(state.participants.__contains__, indexes):
         invite = state.participants[index].invite_id, state.participants[index].audits.invite_key
         for item in state.related.verdicts.get(index, ()):
             is_same_key = (item.verdict.invite_id, item.verdict.invite_key) == invite
             if item.is_pending and is_same_key and not state.is_retired:
-                verdicts.append(item.verdict)
+                if not item.is_probation:
+                    verdicts.append(item.verdict)
+                elif index not in state.audits.probations:
+                    probations.append(item.verdict)
             item.is_pending = False
     convictions = {
         index: Conviction(index, state.log_index, Offence.RELATED_RUN, item.conviction.slot, None)
-        for item in verdicts
+        for item in (*probations, *verdicts)
         if (index := item.conviction.participant_index) not in state.convictions
     }
     if convictions:
         apply_convictions(state, list(convictions.values()))
+    banned_indexes = {item.conviction.participant_index for item in verdicts}
+    for index in convictions:
+        if index not in banned_indexes:
+            grant_probation(state, index)
     for verdict in verdicts:
         if verdict.has_false_pass:
             conviction = verdict.conviction

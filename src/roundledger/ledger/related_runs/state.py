@@ -4,8 +4,10 @@ from msgspec import Struct, field
 
 from roundledger.protocol.certificates import AncestorStatus
 from roundledger.protocol.closing import ClosingStatement
+from roundledger.protocol.history import Advisory
 from roundledger.protocol.identifiers import LogIndex, ParticipantIndex
 from roundledger.protocol.manifest import Manifest, ParentLink
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.related_runs import KeyVerdict
 from roundledger.protocol.signatures import PublicKey, Signed
 
@@ -20,6 +22,9 @@ class Ancestor(Struct, frozen=True):
     as_of_index: int = 0
     # The `verdict_id` of each false pass of a later run that it has logged.
     recounted_ids: tuple[tuple[bytes, int, int], ...] = ()
+    # What reports have stated before the ancestor had a `status`.
+    early_advisories: tuple[Advisory, ...] = ()
+    early_withdrawals: tuple[Withdraw, ...] = ()
 
     @property
     def is_closed(self) -> bool:
@@ -31,6 +36,8 @@ class ImportedVerdict(Struct):
     log_index: LogIndex
     # It convicts its key when that enrolls.
     is_pending: bool
+    # An ancestor has ended the conviction by a probation, which a restore may have lost.
+    is_probation: bool = False
 
 
 class RelatedRuns(Struct):

@@ -71,7 +71,7 @@ def _list_run_files(directory: RunDirectory) -> list[Path]:
     for node in map(NodeDirectory, directory.nodes_path.glob("*")):
         paths += node.config_path, node.path / SERVER_IDENTITY_FILE
         with suppress(ConfigurationError):
-            if archive := node.read_config().settings.aggregator.archive:
+            for archive in node.read_config().settings.aggregator.list_archives():
                 paths.append(node.path / archive.secret_key_file)
     names = (Path(os.path.relpath(path, directory.path)) for path in paths if path.is_file())
     return [name for name in names if name.parts[0] != os.pardir]

@@ -10,6 +10,7 @@ from roundledger.ledger.certification import (
     list_withdrawals,
 )
 from roundledger.ledger.state import LedgerState, create_state
+from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.owner.recovery.sources import Source
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.checkpoints import Checkpoint
@@ -83,7 +84,39 @@ def recover_history(run: Run, sources: Sequence[Source]) -> RecoveredHistory:
     history.advisories = list(dict.fromkeys(advisories))
     history.withdrawals = list(dict.fromkeys(withdrawals))
     history.fully_verified_round = _find_fully_verified_round(history, ledger.source)
+    if disputed_round := find_disputed_round(state, certificate.finalization.round_number):
+        history.fully_verified_round = min(history.fully_verified_round, disputed_round - 1)
     return history
+
+
+def find_disputed_round(state: LedgerState, last_round: int) -> int | None:
+    """Return the first round up to `last_round` with an open challenge or recheck."""
+    numbers = (
+        *(item.header.slot.round_number for item in state.disputes if item.is_final),
+        *(number for number, _ in list_requested_rechecks(state)),
+    )
+    return min((number for number in numbers if number <= last_round), default=None)
+
+
+def select_round(history: RecoveredHistory) -> int:
+    """Return the round that the successor continues unless the owner names one."""
+    last_round = history.certificate.finalization.round_number
+    if not (disputed_round := find_disputed_round(history.state, last_round)):
+        return last_round
+    indexes = sorted(
+        {
+            index
+            for item in history.state.disputes
+            if item.is_final
+            for index in (item.header.executor_index, *item.auditor_indexes)
+        }
+    )
+    raise ConfigurationError(
+        f"a challenge or a recheck of the final round {disputed_round} is open in the surviving "
+        "ledger, so the new run may inherit a fake. Pass a newer source with --from, or an "
+        f"earlier round with --round, or accept that with --round {last_round}"
+        + (f" and consider `revoke` of the accused participants {indexes}" if indexes else "")
+    )
 
 
 def _rank_finalization(finalization: Finalization) -> tuple[int, int]:

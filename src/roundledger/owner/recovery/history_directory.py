@@ -113,10 +113,11 @@ async def download_history(
     run = directory.run
     if not (await Reader(session).fetch_status()).final_round:
         raise ConfigurationError("the run has no final round yet")
+    certificate = None
     try:
         certificate = await _download_checkpoint(session, directory)
     finally:  # A run that has lost a group of aggregators still has its ledger.
-        log_index = await _update_ledger(session, directory)
+        log_index = await _update_ledger(session, directory, certificate)
     if run.manifest.recipe.shards:
         await asyncio.to_thread(_copy_shards, shards_path, directory.stored_dataset.shards_path)
     await export_dataset(session, directory, (await Reader(session).fetch_takedowns()).removed)
@@ -163,9 +164,13 @@ async def _download_checkpoint(
     return certificate
 
 
-async def _update_ledger(session: Session, directory: HistoryDirectory) -> int:
+async def _update_ledger(
+    session: Session, directory: HistoryDirectory, weights_certificate: VerifiedCertificate | None
+) -> int:
     """Return the last stored log index. Convictions and orders can follow the certificate."""
-    held, certificate = await _fetch_later_certificate(session, directory)
+    held, latest = await _fetch_later_certificate(session, directory)
+    # With a certificate beyond its weights, a backup could not be restored without `--round`.
+    certificate = weights_certificate or latest
     as_of = certificate.finalization.as_of
     await download_ledger(session, directory, held.finalization.as_of if held else None, as_of)
     segments: dict[int, tuple[bytes, ...]] = {}

@@ -156,7 +156,14 @@ class Restoration:
         ):
             self.report_note(f"That includes the data of {path}, which no ledger lists.")
         final_round = self.history.certificate.finalization.round_number
-        if state.is_paused or state.is_ending or final_round == state.last_round:
+        source = max(self.sources, key=lambda item: item.exclusion_count)
+        if (lost_count := source.exclusion_count - len(state.exclusions)) > 0:
+            actions.append(Pause())
+            self.report_note(
+                f"Warning: {source.name} shows {lost_count} exclusion orders that no ledger has. "
+                "The new run starts paused: repeat them with `data exclude` before `resume`."
+            )
+        elif state.is_paused or state.is_ending or final_round == state.last_round:
             actions.append(Pause())
             self.report_note("The lost run was paused or had ended, so the new one starts paused.")
         return actions

@@ -21,6 +21,7 @@ from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import StripeState
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, load_checkpoint
+from roundledger.verify.checkpoint_source import read_source
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.proof_files import CertificateEvidence, read_proof_file
 from roundledger.verify.replay import derive_certified_stripes
@@ -53,6 +54,8 @@ class Source:
     owner_path: Path | None = None
     # Anybody can have written an export, so only the entries up to its certificate count.
     max_log_index: int | None = None
+    # The number of exclusion orders that `fetch` has noted beside a checkpoint. Nobody signs it.
+    exclusion_count: int = 0
 
     def iterate_entries(self) -> Iterator[bytes]:
         """Yield the unverified ledger up to its first missing or damaged segment."""
@@ -103,7 +106,8 @@ def _open_checkpoint(path: Path, run: Run) -> Source:
     with label_errors(path):
         _check_run(certificate.run, run)
     checkpoint = StoredCheckpoint(str(path), certificate, load_stripes, has_optimizer=False)
-    return Source(str(path), checkpoints=[checkpoint])
+    exclusion_count = read_source(path).exclusion_count
+    return Source(str(path), checkpoints=[checkpoint], exclusion_count=exclusion_count)
 
 
 def _open_export(path: Path, run: Run) -> Source:

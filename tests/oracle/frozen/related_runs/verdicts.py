@@ -44,6 +44,7 @@ def _iterate_own_verdicts(state: LedgerState) -> Iterable[KeyVerdict]:
                 invite_id=participant.invite_id,
                 invite_key=participant.audits.invite_key,
                 is_inherited=participant.has_fixed_index and state.manifest.parent is not None,
+                is_on_probation=state.audits.is_on_probation(index),
                 is_pardoned=_has_inherited_pardon(state, index, conviction.log_index),
                 run_id=state.run_id,
             )
@@ -51,7 +52,7 @@ def _iterate_own_verdicts(state: LedgerState) -> Iterable[KeyVerdict]:
 
 def list_verdicts(state: LedgerState) -> tuple[KeyVerdict, ...]:
     imported = (
-        replace(item.verdict, is_pardoned=True)
+        replace(item.verdict, is_on_probation=state.audits.is_on_probation(index), is_pardoned=True)
         if _has_inherited_pardon(state, index, item.log_index)
         else item.verdict
         for index, items in state.related.verdicts.items()

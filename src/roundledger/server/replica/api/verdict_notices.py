@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Sequence
 
 from roundledger.ledger.authentication import verify_command_signatures
-from roundledger.ledger.certification import list_key_replacements
+from roundledger.ledger.certification import list_key_replacements, list_withdrawals
 from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.revisions import needs_revision
@@ -100,8 +100,10 @@ class VerdictNoticeService:
         # No entry is applied between the end of this call and the other fields.
         finalization = await self._derive_finalization(number) if number else None
         return VerdictNotice(
+            advisories=tuple(state.advisories),
             finalization=finalization,
             is_retired=state.is_retired,
             key_replacements=list_key_replacements(state),
             verdicts=self._applier.memoize("verdicts", lambda: list_verdicts(state)),
+            withdrawals=list_withdrawals(state),
         )
