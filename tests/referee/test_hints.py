@@ -11,6 +11,7 @@ from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.server.referee.judge import Judge
 from tests.client.scenarios import ROUND_MS, create_cluster
 from tests.referee.scenarios import ManualAuditor
 from tests.referee.test_mistakes import corrupt_once
@@ -76,6 +77,21 @@ def test_verdict_does_not_wait_for_the_auditors_second_execution():
     assert state.convictions[HOST].offence is Offence.FALSE_HEADER
     assert not cluster.list_events(ChallengeOpened)
     assert (state.last_opened_round, state.taints) == (2, [])
+
+
+@pytest.mark.parametrize("referee_ms", [0, 2 * ROUND_MS], ids=["before_game", "after_game"])
+def test_hint_costs_no_prompt_fraud_proof_and_its_case_ends(monkeypatch, referee_ms):
+    monkeypatch.setattr(Judge, "_compute_prompt_ms", lambda _: 1000 * ROUND_MS)
+    cluster = create_paced_cluster()
+
+    async def run_scenario():
+        await start_run(cluster, [CorruptOperation(first_round=2, last_round=2)])
+        cluster.nodes["referee-0"].engine.pace = lambda job: referee_ms / 1000
+        return await cluster.wait_for_state(lambda state: state.final_round >= 2, 20 * ROUND_MS)
+
+    state = cluster.loop.run(run_scenario())
+    assert count_hints(cluster) == 1
+    assert get_convictions(state)[HOST].offence is Offence.FALSE_OPERATION
 
 
 def test_false_hint_convicts_nobody_and_suspends_the_keys_hints(monkeypatch):

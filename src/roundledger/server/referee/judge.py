@@ -11,6 +11,7 @@ from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, retry_until_success, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
+from roundledger.ledger.audits.hooks import has_pending_audit
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
 from roundledger.ledger.suspicions import build_untried_command
@@ -38,6 +39,8 @@ from roundledger.training.registry import is_built_in
 # The default of `RefereeSettings.prompt_game_ms`.
 MAX_PROMPT_GAME_MS = 5_000
 PROMPT_GAME_TIMEOUT_SHARE = 1 / 20
+# A short hinted execution waits for its challenge for this multiple of `prompt_game_ms`.
+CHALLENGE_PROMPT_FACTOR = 4
 PROPOSAL_RETRY_MS = 50
 
 logger = logging.getLogger(__name__)
@@ -73,7 +76,9 @@ class Judge:
         self._prompt_ms = settings.prompt_game_ms
         self._conviction_lock = asyncio.Lock()
         self._games: dict[Header, _GameProgress] = {}
-        self._game_starts = ChangeNotifier()
+        # Notified at each entry, and at the start of each game.
+        self._changes = ChangeNotifier()
+        follower.entry_listeners.append(lambda _: self._changes.notify())
 
     async def play_game(self, challenge: Challenge) -> None:
         """Keep the game's proofs for `settle_case` until cancelled, when the dispute has closed."""
@@ -81,7 +86,7 @@ class Judge:
         self._games[header] = progress = _GameProgress(
             get_monotonic_ms() + self._compute_prompt_ms()
         )
-        self._game_starts.notify()
+        self._changes.notify()
         try:
             try:
                 if await self._evaluator.reads_replacement(header.slot):
@@ -110,6 +115,7 @@ class Judge:
                 progress.end_event.set()
             await asyncio.Event().wait()
         finally:
+            progress.end_event.set()  # A re-execution may be waiting for this game.
             if self._games.get(header) is progress:
                 del self._games[header]
 
@@ -122,14 +128,15 @@ class Judge:
         except NoResultError as error:
             await self._record_variation(case, error)
             return
-        if is_hinted:  # After short executions, a challenge and its proof may still be prompt.
-            remaining_ms = prompt_until_ms - get_monotonic_ms()
-            await self._game_starts.wait_until(lambda: header in self._games, max(0, remaining_ms))
+        # After a short execution a hint gains little, and must not cost the fraud proof.
+        is_prompt = not is_hinted or get_monotonic_ms() < prompt_until_ms
+        if is_hinted and is_prompt:
+            timeout_ms = CHALLENGE_PROMPT_FACTOR * self._compute_prompt_ms()
+            await self._changes.wait_until(lambda: not self._awaits_game(header), timeout_ms)
         progress = self._games.get(header) or _GameProgress()
         progress.is_awaited = True
-        if header in self._games:
-            end_ms = prompt_until_ms if is_hinted else progress.prompt_until_ms
-            await wait_for_event(progress.end_event, end_ms - get_monotonic_ms())
+        if is_prompt and header in self._games:
+            await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
         if any(confirmation != result for confirmation in confirmations):
             raise VerificationError("a confirmed result changed in this machine's memory")
         self.guard.record_result(self._follower.state, case, result)
@@ -139,6 +146,13 @@ class Judge:
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
+
+    def _awaits_game(self, header: Header) -> bool:
+        """Return whether a game about `header` can still start."""
+        state = self._follower.state
+        if header in self._games or (contribution := state.find_contribution(header)) is None:
+            return False
+        return bool(state.list_disputes(header)) or has_pending_audit(state, contribution)
 
     async def settle_suspicion(self, proof: EquivocationProof) -> None:
         """Convict the executor, unless the slot's result varies here too."""
