@@ -92,6 +92,19 @@ async def test_an_isolated_node_keeps_the_header_through_a_flood_and_a_crash():
     await expect_conviction(cluster)
 
 
+@pytest.mark.parametrize("is_payload_valid", [True, False])
+@run_simulated
+async def test_a_flood_of_unsettled_headers_hides_no_conflict_with_a_final_round(is_payload_valid):
+    cluster, _, [second] = await start_with_conflict()
+    await cluster.run_rounds(1, is_finalized=True)
+    cluster.crash_node(1)
+    cluster.crash_node(2)
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+    with pytest.raises(RequestError):
+        await cluster.send_upload(0, second if is_payload_valid else replace(second, payload=b"x"))
+    await expect_conviction(cluster)
+
+
 @run_simulated
 async def test_a_header_sent_before_its_round_opens_convicts():
     cluster = await Cluster().start()

@@ -202,7 +202,7 @@ def convict_an_executor_who_is_silent(propose_verdict, referee, verdict):
 
 @register_bug("progress", "server.aggregator.ingest.equivocation:EquivocationDetector.offer_header")
 def forget_late_headers(*_):
-    pass
+    return True
 
 
 @register_bug("repair", "server.aggregator.repair.final_rounds:FinalRoundRepairer._complete_round")

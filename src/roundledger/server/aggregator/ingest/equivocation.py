@@ -98,19 +98,25 @@ class EquivocationDetector:
             self._compare_with_state(header)
             self._changes.notify()
 
-    def offer_header(self, signed: SignedHeader) -> None:
-        """Keep a header from a client, unless its executor has too many that are unsettled."""
+    def offer_header(self, signed: SignedHeader) -> bool:
+        """Keep a header from a client. Return False if its executor has too many unsettled ones."""
         kept = self._headers.get(signed.body.executor_index, {})
-        if (
+        if is_kept := (
             self._compare_header(signed)
             or self._is_fillable(signed.body)
             or self._evict_settled_headers(kept)
         ):
             self.add_headers([signed])
+        return is_kept
 
     async def keep_header(self, header: SignedHeader) -> None:
         """Offer a refused header, and wait until it is durable unless the disk fails."""
-        self.offer_header(header)
+        if not self.offer_header(header):
+            # The ledger's own headers bound the number of those that conflict with one.
+            with suppress(*RECOVERABLE_ERRORS):
+                held = await self._fetch_ledger_headers(header.body)
+                if any(item.body != header.body for item in held):
+                    self.add_headers([header])
         with suppress(UnavailableError):
             await self._log.flush()
 
@@ -238,11 +244,20 @@ class EquivocationDetector:
         if header.slot.round_number > ledger.state.final_round or not uses_suspicions(ledger.state):
             return build_equivocation_command(ledger.state, proof)
         content = await ledger.fetch_round(header.slot.round_number)
-        is_held = any(
-            (item.body.slot, item.body.executor_index) == (header.slot, header.executor_index)
-            for item in _list_host_headers(content, header.slot)
-        )
+        is_held = bool(await self._fetch_ledger_headers(header))
         return build_equivocation_command(ledger.state, proof, is_held, content.base_digest)
+
+    async def _fetch_ledger_headers(self, header: Header) -> list[SignedHeader]:
+        """Return the accepted and the struck headers with the slot and executor of `header`."""
+        ledger, slot = self._ledger, header.slot
+        if round_ := ledger.state.rounds.get(slot.round_number):
+            held = [record.signed_header for record in round_.list_records(slot.host_index)]
+        elif slot.round_number <= ledger.state.final_round:
+            held = _list_host_headers(await ledger.fetch_round(slot.round_number), slot)
+        else:
+            return []
+        key = slot, header.executor_index
+        return [item for item in held if (item.body.slot, item.body.executor_index) == key]
 
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
         """Search by value, because a wrong value also changes a header's keys."""
