@@ -19,6 +19,8 @@ Milliseconds of CPU per payload of 409 kB, in batches of 20, on one core of a bu
 
 The roofline is 0.26: an addition and a table lookup of one cycle for each of 348,000 entries.
 
+**In [the run that measured the kernels](vector-kernels.md),** the three aggregators took 17.8 core-seconds per round before (16.6 to 17.9) and 14.9 after (14.7 to 15.0).
+
 **Rejected: measuring at ingest.** Every member would measure every update, three times the work, and with batches of one, which stream all second moments through the cache per update.
 
 **Sampled rounds keep the second pass.** Their cosine and overlap screens need the finished sum.

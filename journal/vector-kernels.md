@@ -21,6 +21,9 @@ The prototype differs in two ways, which explain its column.
 - It copied each batch into one array. Records are now named by address.
 - It prefetched the next chunk's 256 cache lines in one burst, which stalls the core once its miss buffers are full. Each record now requests its share of them.
 
+**In a run,** the three aggregators of one stripe (`benchmarks.real_size --parameters 25001984 --hosts 600 --mixed-fleet --round-seconds 18`, with one stripe per group and no archive)
+took 19.8 core-seconds per round before (19.6 to 20.2) and 17.5 after (17.2 to 17.7). These are the medians and ranges of three alternating runs, over rounds 2 and 3, on four cores of a busy machine.
+
 **Batches stay at 20.** The plan was 60, because the prototype gained most there. With the spread prefetch, 60 would save 0.08 ms per payload, or 7 core-seconds per round, and hold
 three times the memory in every stripe. The running sum now waits for a whole batch of 20 instead of 15.
 
