@@ -46,11 +46,12 @@ def test_rate_follows_the_link_and_leaves_no_loss(slow_client_count):
 @pytest.mark.parametrize(
     ("samples", "is_disturbed"), [([True], False), ([True] * 8, True), ([], True)]
 )
-def test_one_client_or_a_burst_of_round_traffic_lowers_no_rate(samples, is_disturbed):
+def test_one_client_or_a_burst_of_round_traffic_changes_no_rate(samples, is_disturbed):
     controller = RateController()
     rate = controller.bytes_per_second
-    controller.observe_interval(samples, 10**5, is_limiting=True, is_disturbed=is_disturbed)
-    assert controller.bytes_per_second >= rate
+    for _ in range(10):
+        controller.observe_interval(samples, 10**5, is_limiting=True, is_disturbed=is_disturbed)
+    assert controller.bytes_per_second == rate
 
 
 def test_rate_does_not_grow_while_no_connection_moves():

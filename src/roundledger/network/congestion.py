@@ -36,10 +36,10 @@ REPEATED_DECREASE_FACTOR = 0.7
 # The increase per interval is this share of the distance from the last congested rate, below and
 # above it. So the rate returns quickly, passes that value slowly, and then grows faster again.
 RECOVERY_GAIN = 0.2
-PROBING_GAIN = 0.07
+PROBING_GAIN = 0.1
 # During a burst of other traffic, few samples check an increase.
-MAX_DISTURBED_GAIN = 0.02
-MIN_GAIN = 0.008
+MAX_DISTURBED_GAIN = 0.03
+MIN_GAIN = 0.01
 MAX_GAIN = 0.15
 TRANSFER_RATE_GAIN = 0.01
 # The kernel's smoothed round trip keeps this much of its value at each acknowledgement.
@@ -113,6 +113,8 @@ class RateController:
         self.transfer_bytes_per_second: float = MAX_TRANSFER_BYTES_PER_SECOND
         self.intervals_since_decrease = math.inf
         self._congested_rate = math.inf
+        # Of the latest interval. One alone is usually a burst that has already ended.
+        self._is_congested = False
         self._mean_sent_rate = self._mean_congested_fraction = 0.0
 
     def observe_interval(
@@ -135,11 +137,12 @@ class RateController:
         if results and not samples:
             return
         fraction = sum(samples) / len(samples) if samples else 0
-        if is_disturbed and (not samples or fraction >= CONGESTED_FRACTION):
+        was_congested, self._is_congested = self._is_congested, fraction >= CONGESTED_FRACTION
+        if self._is_congested:
+            if was_congested and not is_disturbed and len(samples) >= MIN_SAMPLE_COUNT:
+                self._decrease_rate(is_limiting)
             return
-        fraction *= len(samples) >= MIN_SAMPLE_COUNT
-        if fraction >= CONGESTED_FRACTION:
-            self._decrease_rate(is_limiting)
+        if is_disturbed and not samples:
             return
         is_onset = fraction > self._mean_congested_fraction + CONGESTION_ONSET_FRACTION
         self._mean_congested_fraction = _update_mean(self._mean_congested_fraction, fraction)

@@ -7,6 +7,7 @@ link, and pause for as long as the link needs for the bytes that take no turns.
 
 import asyncio
 import math
+import random
 import socket
 from collections import Counter, OrderedDict, deque
 from dataclasses import dataclass, field
@@ -34,7 +35,7 @@ BURST_SECONDS = 0.005
 RESERVED_SHARE_DIVISOR = 8
 MAX_DEBT_SECONDS = 1
 MIN_RUNNING_COUNT = 4
-# Shorter than a client's timeout. A transfer that has not started by then is told when to return.
+# Shorter than a client's timeout. After half to all of it, a transfer is told when to return.
 MAX_QUEUE_WAIT_MS = 5_000
 MIN_RETRY_AFTER_MS = 1_000
 MAX_RETRY_AFTER_MS = 30_000
@@ -184,7 +185,8 @@ class LinkScheduler:
         queues = self._queues[priority]
         started_count = queues.started_count
         try:
-            async with asyncio.timeout(MAX_QUEUE_WAIT_MS / 1000):
+            # A crowd that is refused at once would return at once, with a burst of handshakes.
+            async with asyncio.timeout(random.uniform(0.5, 1) * MAX_QUEUE_WAIT_MS / 1000):
                 await self._wait_for_turn(flow, queues.queued)
         except TimeoutError:
             wait_count = queues.queued.size / (1 + queues.started_count - started_count)
