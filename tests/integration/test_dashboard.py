@@ -78,12 +78,13 @@ async def check_overview(page, state):
 
 
 async def check_dispute_pages(page, state):
-    await page.get_by_role("link", name="false operation").click()
+    # Participant 0 fakes again on probation. The newest conviction is listed first.
+    await page.get_by_role("link", name="false operation").last.click()
     operation_name = get_convictions(state)[0].operation_name
     await expect(get_section(page, "Diverging operation")).to_contain_text(operation_name)
     await expect(get_section(page, "Verdict")).to_contain_text("0 was wrong")
     await page.get_by_role("link", name="Disputes", exact=True).click()
-    await expect(get_rows(page, "Convictions")).to_have_count(2)
+    await expect(get_rows(page, "Convictions")).to_have_count(3)
     await page.get_by_role("link", name="equivocation").click()
     await expect(get_section(page, "Second header for the same slot")).to_be_visible()
 

@@ -42,14 +42,18 @@ export function filterWithdrawals(withdrawals, number) {
 }
 
 /** Return the committed rounds that `rollback` summed again, and those that it recomputed. */
-export function findRollbackRanges(rollback, { taints }, policy) {
+export function findRollbackRanges(rollback, { rollbacks, taints }, policy) {
   const first = rollback.first_round;
-  const last = first + rollback.abandoned.length - 1;
+  const getLastRound = (item) => item.first_round + item.abandoned.length - 1;
+  const last = getLastRound(rollback);
+  // A taint also reaches the rounds that an earlier epoch abandoned and has not committed again.
+  const earlier = rollbacks.filter((item) => item.epoch < rollback.epoch && item.abandoned.length);
+  const lastRecomputed = Math.max(last, ...earlier.slice(-1).map(getLastRound));
   const taint = taints.find(({ epoch }) => epoch === rollback.epoch);
   const split = policy.rederivation === "selective" ? (taint?.first_round ?? Infinity) : first + 1;
   return [
     { first, last: Math.min(last, split - 1), effect: "summed again" },
-    { first: split, last, effect: "recomputed" },
+    { first: split, last: lastRecomputed, effect: "recomputed" },
   ].filter((range) => range.first <= range.last);
 }
 
