@@ -54,11 +54,14 @@ def test_one_client_or_a_burst_of_round_traffic_changes_no_rate(samples, is_dist
     assert controller.bytes_per_second == rate
 
 
-def test_rate_does_not_grow_while_no_connection_moves():
+@pytest.mark.parametrize("was_full", [False, True])
+def test_connections_that_do_not_move_stop_the_growth_only_after_congestion(was_full):
     controller = RateController()
+    run_link(controller, 3e6 if was_full else 1e12, 3)
     rate = controller.bytes_per_second
-    controller.observe_interval([None] * 8, 10**5, is_limiting=True, is_disturbed=False)
-    assert controller.bytes_per_second == rate
+    for _ in range(10):
+        controller.observe_interval([None] * 8, 10**5, is_limiting=True, is_disturbed=False)
+    assert (controller.bytes_per_second == rate) == was_full
 
 
 def test_clients_that_are_all_slow_get_more_transfers_and_not_a_lower_rate():

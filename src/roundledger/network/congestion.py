@@ -31,6 +31,7 @@ MIN_SAMPLE_COUNT = 2
 # The samples of this many intervals after a decrease still show the earlier rate.
 FEEDBACK_INTERVAL_COUNT = 5
 MEAN_INTERVAL_COUNT = 3
+CONGESTION_MEMORY_SECONDS = 15
 FIRST_DECREASE_FACTOR = 0.85
 REPEATED_DECREASE_FACTOR = 0.7
 # The increase per interval is this share of the distance from the last congested rate, below and
@@ -117,6 +118,10 @@ class RateController:
         self._is_congested = False
         self._mean_sent_rate = self._mean_congested_fraction = 0.0
 
+    @property
+    def was_recently_congested(self) -> bool:
+        return INTERVAL_SECONDS * self.intervals_since_decrease < CONGESTION_MEMORY_SECONDS
+
     def observe_interval(
         self,
         results: Sequence[bool | None],
@@ -134,7 +139,8 @@ class RateController:
         if self.intervals_since_decrease <= FEEDBACK_INTERVAL_COUNT:
             return
         samples = [result for result in results if result is not None]
-        if results and not samples:
+        # Clients that do not read look the same, and must not keep the rate low for good.
+        if results and not samples and self.was_recently_congested:
             return
         fraction = sum(samples) / len(samples) if samples else 0
         was_congested, self._is_congested = self._is_congested, fraction >= CONGESTED_FRACTION

@@ -42,9 +42,8 @@ MAX_RETRY_AFTER_MS = 30_000
 MAX_SAMPLE_COUNT = 32
 # The samples show a burst for this many further intervals.
 DISTURBED_INTERVAL_COUNT = 3
-# The link is full while this many transfers wait for it, within this long of a congestion.
+# The link is full while this many transfers wait for it, and its rate is known.
 MIN_FULL_TRANSFER_COUNT = 4
-CONGESTION_MEMORY_SECONDS = 15
 
 
 class Flow:
@@ -166,8 +165,7 @@ class LinkScheduler:
 
     def describe_overload(self) -> str | None:
         """Return a message for operators if transfers are waiting for a full link."""
-        calm_seconds = INTERVAL_SECONDS * self._controller.intervals_since_decrease
-        is_rate_known = self._configured_rate or calm_seconds < CONGESTION_MEMORY_SECONDS
+        is_rate_known = self._configured_rate or self._controller.was_recently_congested
         if not is_rate_known or (count := self.count_waiting_transfers()) < MIN_FULL_TRANSFER_COUNT:
             return None
         return (
