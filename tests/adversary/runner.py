@@ -150,7 +150,9 @@ class _Director:
             host_index = conviction.slot.host_index
             host_conviction = get_convictions(state).get(host_index)
             is_struck = host_conviction and host_conviction.log_index < conviction.log_index
-            if is_struck and conviction.offence is Offence.FALSE_HEADER:
+            # On probation, the referee can re-execute a fake before any auditor has challenged it.
+            is_repeated = conviction != get_convictions(state)[index]
+            if (is_struck or is_repeated) and conviction.offence is Offence.FALSE_HEADER:
                 continue
             assert conviction.offence in party.offences, (party, conviction)
             assert party.operation_name in (None, conviction.operation_name), (party, conviction)

@@ -158,7 +158,8 @@ class _GrindingRunner(ForgingRunner):
             round_, slot = state.open_round, target.slot
             if round_ is None or round_.round_number != slot.round_number:
                 return False
-            return state.active_hosts - round_.get_filled_hosts() <= {slot.host_index} or (
+            awaited_hosts = state.active_hosts - round_.get_filled_hosts() - round_.removed_hosts
+            return awaited_hosts <= {slot.host_index} or (
                 state.time_ms >= round_.deadline_ms - GRINDING_MARGIN * state.policy.round_ms
             )
 
