@@ -172,6 +172,22 @@ def test_successor_refuses_lost_orders_and_keeps_the_exclusions_of_owner_directo
         assert result.returncode == 1 and "has excluded data" in result.stderr
 
 
+def test_second_restore_still_serves_the_first_closing_statement(lost):
+    first_checkpoint, third = lost.checkpoint, lost.root / "third-run"
+    run_json("restore", lost.backup, lost.new, "--from", lost.export)
+    with start_cluster(lost.new), start_volunteer(lost.new, "fourth"):
+        run_json("resume", lost.new)
+        wait_for_status(lost.new, lambda status: status["final_round"])
+        run_json("backup", lost.new, lost.root / "second-backup")
+    shutil.rmtree(lost.new)
+    run_json("restore", lost.root / "second-backup", third)
+    with start_cluster(third), start_volunteer(third, "fifth"):
+        wait_for_status(third, lambda status: status["final_round"] >= 2)
+        url, *key = list_reader_options(third)
+        result = run_command("verify", first_checkpoint, "--url", url, *key)
+    assert "closed this run (restored)" in result.stdout, result.stderr
+
+
 def test_damaged_source_is_skipped_or_named(lost):
     next(lost.export.glob("updates/*.bin")).write_bytes(b"")
     result = run_command("restore", lost.backup, lost.new, "--from", lost.export)

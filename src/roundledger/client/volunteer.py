@@ -316,6 +316,8 @@ async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool)
     except InvalidRequestError as error:
         if is_new and not await participant.is_key_enrolled():
             await asyncio.to_thread(key_path.unlink)
+        if "is revoked" in str(error):
+            raise InvalidRequestError(f"{error}. Ask the owner for a new invite") from error
         raise InvalidRequestError(
             f"{error}. An invite works only with the key that first used it: restore that key "
             f"as {key_path}, or name its directory with --state-directory. "

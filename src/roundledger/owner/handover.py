@@ -18,7 +18,7 @@ from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.inheritance import fetch_inherited_participants
-from roundledger.owner.orders import fetch_orders, issue_actions
+from roundledger.owner.orders import fetch_orders, issue_actions, present_credential
 from roundledger.owner.parent import (
     ParentCheckpoint,
     ParentRun,
@@ -164,6 +164,7 @@ class Predecessor:
         self, handover: HandOver, urls: tuple[str, ...], successor: Successor
     ) -> ParentCheckpoint:
         async with open_session(self.owner.directory) as session:
+            present_credential(session, self.owner.format_credential())
             ancestry = await self._fetch_ancestry(session)
             await self._check_terms(session, successor, ancestry)
             await self._check_rounds(session, successor, ancestry)

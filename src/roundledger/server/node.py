@@ -54,6 +54,8 @@ class NodeContext:
     initial_orders: Sequence[Signed[Order]] = ()
     # The closing statement of a restored run's parent, which the leader logs.
     parent_closing: Signed[ClosingStatement] | None = None
+    # Those that the parent had logged, the nearest ancestor's first.
+    ancestor_closings: Sequence[Signed[ClosingStatement]] = ()
     # Given a URL of another run and its owner's key, opens a transport whose node name is the URL.
     connect_url: UrlConnector = _refuse_url
     # Whether a large request of a peer, such as a relay, is on its way in.

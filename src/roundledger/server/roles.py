@@ -18,7 +18,11 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
-from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
+from roundledger.storage.closing_files import (
+    PARENT_CLOSING_NAME,
+    read_ancestor_closings,
+    read_closing_file,
+)
 
 
 def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite]:
@@ -51,6 +55,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
                 context,
                 inherited_invites=_read_own_invites(directory, context.run),
                 parent_closing=_read_parent_closing(directory, context.run),
+                ancestor_closings=read_ancestor_closings(directory.path),
                 connect_url=_connect_url,
             )
             context = replace(context, initial_orders=directory.read_initial_orders(context.run))

@@ -10,6 +10,8 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 CLOSING_NAME = "closing.bin"
 # The parent's statement, in the directory of each replica of a successor.
 PARENT_CLOSING_NAME = "parent-closing.bin"
+# Beside it, those of earlier ancestors. The field is the depth, from 1 for the grandparent.
+ANCESTOR_CLOSING_FORMAT = "ancestor-closing-{:03}.bin"
 CLOSING_KIND = "closing"
 
 
@@ -20,3 +22,8 @@ def write_closing_file(path: Path, closing: Signed[ClosingStatement]) -> None:
 def read_closing_file(path: Path) -> Signed[ClosingStatement]:
     """Return an unverified statement, for `verify_closing`."""
     return read_record_file(path, CLOSING_KIND, Signed[ClosingStatement])
+
+
+def read_ancestor_closings(directory: Path) -> list[Signed[ClosingStatement]]:
+    """Return unverified statements, the nearest ancestor's first."""
+    return list(map(read_closing_file, sorted(directory.glob("ancestor-closing-*.bin"))))

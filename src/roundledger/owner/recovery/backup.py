@@ -10,6 +10,7 @@ from pathlib import Path
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.orders import present_credential
 from roundledger.owner.recovery.history_directory import (
     HistoryReport,
     download_history,
@@ -27,6 +28,7 @@ async def write_backup(session: Session, owner: Owner, path: Path) -> HistoryRep
     """Create the backup in the directory `path`, or update an earlier one of the same run."""
     history, backup = open_history(path, owner.run), RunDirectory(path)
     _prepare_target(backup, history.root, owner)
+    present_credential(session, owner.format_credential())  # On a full link, readers come last.
     with lock_directory(history.root):
         _copy_run_files(owner, path)
         report = await download_history(session, history, owner.directory.shards_path)

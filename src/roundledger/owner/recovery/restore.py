@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
+from roundledger.ledger.related_runs.ancestors import MAX_ANCESTOR_COUNT
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.owner.creation import format_run_file
 from roundledger.owner.directory import RunDirectory
@@ -41,7 +42,12 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import merge_exclusions
 from roundledger.server.replica.state.summaries import summarize_participant
-from roundledger.storage.closing_files import CLOSING_NAME, PARENT_CLOSING_NAME, write_closing_file
+from roundledger.storage.closing_files import (
+    ANCESTOR_CLOSING_FORMAT,
+    CLOSING_NAME,
+    PARENT_CLOSING_NAME,
+    write_closing_file,
+)
 from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import write_file
 from roundledger.training.device_test import has_same_device_test
@@ -107,9 +113,18 @@ class Restoration:
                 closing = self._sign_closing(staged, run)
                 for holder_path in (path, *staged.nodes_path.glob("replica-*")):
                     write_closing_file(holder_path / PARENT_CLOSING_NAME, closing)
+                    self._write_ancestor_closings(holder_path)
         with suppress(RoundledgerError, OSError):  # A backup may be read-only.
             write_closing_file(self.owner.directory.path / CLOSING_NAME, closing)
         return Owner(path)
+
+    def _write_ancestor_closings(self, directory: Path) -> None:
+        """A ledger accepts an ancestor's statement once it has that of each nearer one."""
+        related = self.history.state.related
+        for depth, ancestor in enumerate(related.ancestors[: MAX_ANCESTOR_COUNT - 1], 1):
+            if not (closing := related.closings.get(ancestor.link.run_id)):
+                return
+            write_closing_file(directory / ANCESTOR_CLOSING_FORMAT.format(depth), closing)
 
     def _build_recipe(self, settings: RunSettings, dataset: RecoveredDataset) -> RecipeV2:
         parent, training = ParentRun(self.history.state.manifest), settings.training

@@ -76,9 +76,10 @@ class RelatedRunPoller:
         is_leading = self._cluster.log.is_ready_leader() and self._state.rules.logs_ancestors
         if is_leading and (closing := self._context.parent_closing):
             try:
-                await self._log_command(RecordClosing(closing))
+                for item in (closing, *self._context.ancestor_closings):
+                    await self._log_command(RecordClosing(item))
             except RoundledgerError as error:
-                message = f"cannot log the parent's closing statement: {error}"
+                message = f"cannot log an ancestor's closing statement: {error}"
                 self._context.problems.report_problem(PROBLEM_CODE, message)
         sources = list(_iterate_sources(self._state)) if is_leading else []
         for source in [item for item in self._failure_counts if item not in sources]:
