@@ -199,6 +199,22 @@ def test_relay_takes_turns_under_a_configured_rate_and_can_be_cancelled():
     uvloop.run(scenario())
 
 
+def test_relay_that_fails_while_it_waits_for_a_turn_logs_no_error(caplog):
+    async def scenario():
+        link = LinkScheduler(1_000)
+        async with start_proxied_peer(link=link) as (fixture, _):
+            call = asyncio.create_task(fixture.call(HASH_BATCH, build_batch()))
+            await wait_until(link.count_waiting_transfers)
+            fixture.transport.close()
+            await wait_until(lambda: not fixture.server.connections)
+            call.cancel()
+            await asyncio.wait([call])
+
+    uvloop.run(scenario())
+    gc.collect()
+    assert "never retrieved" not in caplog.text
+
+
 def test_cancelled_call_closes_its_connection(run_scenario):
     async def scenario(fixture):
         (await start_gated_call(fixture)).cancel()

@@ -80,6 +80,7 @@ class _CallerConnection(PeerConnection):
             return await call.answer
         finally:
             call.timer.cancel()
+            call.answer.cancel()  # It may have failed while the request waited for a turn.
             del self._calls[call_id]
             self.discard_message(call_id)
             del call  # Its error refers to this frame, and that cycle would keep `body` alive.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from roundledger.client.session import Session
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.orders import present_credential
 from roundledger.owner.recovery.backup import download_fingerprints
 from roundledger.owner.recovery.history_directory import (
     HistoryDirectory,
@@ -75,6 +76,7 @@ async def download_node_source(
     async with open_session(directory) as session:
         if not (replies := await _ask_replicas(session)):
             return None
+        present_credential(session, owner.format_credential())
         history = HistoryDirectory(scratch_path / "nodes", run)
         try:
             await download_history(session, history, directory.shards_path)
