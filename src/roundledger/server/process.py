@@ -96,7 +96,8 @@ def run_node(
                 if isinstance(member, RestartRequestedError):
                     if member.repair_disk:
                         uvloop.run(member.repair_disk())
-                    _restart_stalled_node(str(member))
+                    logger.warning("starting again, because %s", member)
+                    _replace_process()
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")
                 _replace_process()
