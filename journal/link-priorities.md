@@ -31,6 +31,11 @@ Round traffic is not paced by that estimate, which can be wrong. Its bytes are a
 | Quick return to the last congested rate; hosts' deltas unpaced | 75 of 75 | 0 | 63% |
 | No decrease during a burst of relays in either direction | 75 of 75 | 0 | 72% |
 | The same for 57 s each, with 50, 200 and 500 readers | 105 of 105 each | 0 | 78%, 79%, 78% |
+| Slower growth above the last congested rate, for the proxy below | 105 of 105 | 0 | 57% |
+| Decrease only after two congested intervals; refusals spread over 2.5 to 5 s; growth between the two | 105 of 105, twice | 0 | 79%, 77% |
+
+`roundledger loadtest scenarios/download-surge.toml` has the same load on the proxy's links, with the real reader. Before, a round took about 55 s instead of 8.
+Its goodput was 0.892 with the fast growth, 0.992 with the slow one, and 0.998 at the end, with one voluntary change of leader.
 
 ## Wrong guesses
 
@@ -39,8 +44,9 @@ Round traffic is not paced by that estimate, which can be wrong. Its bytes are a
 - **Relays that arrive delay the readers' acknowledgements,** which looked like a full outgoing link, and lowered the rate every 2 s.
 - **Clients that read nothing lowered the rate to its minimum.** An existing test with 200 of them timed out. A backlog now counts only on a connection that moves.
 - **Growth must be slow just above the last congested rate.** Behind the load test's proxy, whose buffers hide a second of the link, a symmetric gain reached 14 MB/s on a link of 3.1, and caused two elections.
+- **Refused readers came back in waves,** whose TLS handshakes filled the link for a moment and lowered the rate to a third of it.
 
 ## Limits
 
-With buffers of 5 ms, which hold ten packets, 74 of 75 contributions committed with one election, and readers got 35%: every burst loses packets.
-The first download after a start takes about 3 s to reach 1 Gbit/s. Without a configured rate, relays are not paced, so they can still delay consensus; see [full links](relays-on-full-links.md).
+With buffers of 5 ms, which hold ten packets, and the slow growth, 74 of 75 contributions committed with one election, and readers got 35%: every burst loses packets.
+The first download after a start needs, by calculation, about 3.5 s to reach 1 Gbit/s. Without a configured rate, relays are not paced, so they can still delay consensus; see [full links](relays-on-full-links.md).

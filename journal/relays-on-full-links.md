@@ -4,7 +4,7 @@
 The servers received 13.4 and 11.1 times the committed bytes, and need 5. Every mechanism for failover took a slow transfer for a dead one.
 
 **Method.** Real nodes in network namespaces, CUBIC, drop-tail queues of 100 ms, 20 hosts, 800 kB updates and 20 s rounds, on four cores of a busy machine.
-The nodes logged each payload. Each row is one run, and includes the rows above it unless it says otherwise. A run of four rounds loses one to its own end, so compare it only with the like.
+The nodes logged each payload. Each row is one run, and includes the rows above it unless it says otherwise. A run of four or five rounds loses a whole round to any delay, so compare only runs of one length.
 
 | Change | Committed | Bytes received | Duplicate relays | Failed relays | Repair fetches |
 |---|---|---|---|---|---|
@@ -17,7 +17,7 @@ The nodes logged each payload. Each row is one run, and includes the rows above 
 | It hedges at half of the time to its deadline; a lost race for a delta no longer moves it to another aggregator | 120 of 180 | 9.2 | 153 | 14 | 26 |
 | The same, with relays paced at a configured rate | 160 of 180, every slot of eight rounds | 6.5 | 6 | 0 | 4 |
 
-No run after the first two rows lost a leader to a timeout in the logs that were read. The two to four changes of leader in each were voluntary hand-overs to a replica with a shorter queue.
+No run after the first two rows lost a leader to a timeout. The two to four changes of leader in each were voluntary hand-overs to a replica with a shorter queue.
 
 ## What it showed
 

@@ -348,3 +348,11 @@ def test_node_that_only_lost_a_race_for_a_download_keeps_its_clients(loop, trans
     transport.call = call_node
     read_status(loop, session)
     assert transport.called_names == ["a"]
+
+
+def test_failing_node_does_not_end_a_call_that_is_queued_elsewhere(loop, transport, session):
+    session.retry_timeout_ms = 15_000
+    transport.errors = dict.fromkeys("bc", QueuedError("full", retry_after_ms=30_000))
+    transport.errors["a"] = UnavailableError("awaits repair")
+    loop.call_later(70, transport.errors.pop, "b")
+    loop.run_until_complete(session.call(NAMES[:3], GET_WEIGHTS, ObjectRead(0, 1, bytes(32))))

@@ -109,7 +109,7 @@ class CallSchedule:
         # When bytes of the latest attempt last moved.
         self._progress_ms: float | None = None
         self._first_failure_ms: float | None = None
-        # When a transfer or a repair of the object last advanced.
+        # When a transfer or a repair of the object last advanced, or a node's queue will have.
         self._advance_ms = -math.inf
         self._not_found_errors: list[Exception] = []
 
@@ -187,10 +187,11 @@ class CallSchedule:
         self._finish_attempt(node_name, error, now_ms)
         is_futile = node.is_preparing and node.failed_preparation_count >= MAX_FAILED_PREPARATIONS
         if reaction is Reaction.WAIT and not is_futile:
-            # The node works on the request, so the retry timeout starts again.
+            # The node works on the request, so the retry timeout starts at the next attempt.
             self._silence_start_ms = self._next_attempt_ms = now_ms
             self._first_failure_ms, node.has_failed = None, False
             self._delay_node(node_name, error, now_ms)
+            self._advance_ms = max(self._advance_ms, self._idle_nodes[node_name])
             return
         node.has_failed = True
         node.has_refused |= reaction is Reaction.CONFIRM
