@@ -63,7 +63,6 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M", help="a name or a path")
     parser.add_argument("--hosts", type=int, nargs="+", default=[600], help="sizes of the sum")
-    parser.add_argument("--save", type=Path, help="a directory for the totals, as .npy files")
     options = parser.parse_args()
     with TemporaryDirectory() as name:
         directory = Path(name)
@@ -82,9 +81,6 @@ def main() -> None:
         for host_count in range(1, max(options.hosts) + 1):
             add_update(recipe, dataset, stripes, sums, host_count - 1)
             if host_count in options.hosts:
-                if options.save:
-                    totals = np.concatenate([item.totals for item in sums.values()])
-                    np.save(options.save / f"{host_count}.npy", totals)
                 results[f"{host_count}_hosts"] = measure_sums(recipe, sums)
     print_result(results, options.json)
 

@@ -9,12 +9,15 @@ from roundledger.client.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
 from roundledger.owner.forecast.disks import forecast_disks
 from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.resources import forecast_resources
 from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.owner.settings import RoundSettings, RunSettings
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_UPDATE_CODEC
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
 from roundledger.training.layout import get_update_bytes
+from roundledger.training.registry import build_recipe
 from tests.client.scenarios import create_cluster
 from tests.support.commands import run_command, run_failing, run_json
 from tests.support.observation import measure_steady_state
@@ -226,3 +229,24 @@ def test_permanent_growth_includes_the_parities_of_an_archive():
     archive = ArchiveSettings("https://example.org", "bucket", "key", "secret")
     update_bytes = get_update_bytes(RunSettings().training.build_recipe(), 0)
     assert count_round_bytes(archive) - count_round_bytes(None) == 3 * update_bytes
+
+
+def test_a_large_run_archives_only_sums_and_deltas():
+    archive = ArchiveSettings("https://example.org", "bucket", "key", "secret")
+    recipe = build_recipe(
+        "synthetic",
+        {"parameter_count": 1_200_000_000},
+        b"",
+        stripe_count=16,
+        update_codec=LARGE_MODEL_UPDATE_CODEC,
+        delta_codec=LARGE_MODEL_CODEC,
+    )
+
+    def count_daily_bytes(**settings):
+        nodes = NodeSettings(aggregator=AggregatorSettings(archive=archive, **settings))
+        run_settings = RunSettings(rounds=RoundSettings(round_seconds=90), nodes=nodes)
+        return forecast_resources(
+            run_settings, Workload(600, auditing_share=1), recipe
+        ).archive_bytes_per_day
+
+    assert 0.5e12 < count_daily_bytes() < 0.6e12 < 10e12 < count_daily_bytes(archive_sums=False)

@@ -1,13 +1,16 @@
 """The payload bytes that a run moves and keeps per day, at its scheduled round rate."""
 
+import math
 from collections import Counter
 
 from msgspec import Struct
 
+from roundledger.owner.archive_defaults import choose_archive_content
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
-from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
+from roundledger.protocol.recipe import LARGE_MODEL_UPDATE_CODEC, WEIGHT_BYTES, Recipe
+from roundledger.server.aggregator.sizes import StripeSizes
 from roundledger.training.codecs import create_codec
 
 SECONDS_PER_DAY = 86_400
@@ -37,6 +40,21 @@ class ResourceForecast(Struct, frozen=True):
     archived_storage_bytes_per_day: int
 
 
+def _estimate_archived_sum_bytes(
+    settings: RunSettings, recipe: Recipe, update_count: float
+) -> float:
+    """Return 0 if the archive gets a round's updates instead."""
+    aggregator = choose_archive_content(settings, recipe).nodes.aggregator
+    if not (
+        aggregator.archive_sums and StripeSizes(recipe, 0).is_sum_worth_storing(int(update_count))
+    ):
+        return 0
+    if recipe.update_codec != LARGE_MODEL_UPDATE_CODEC:
+        return WEIGHT_BYTES * recipe.parameter_count
+    # A fit to 40 to 300 updates of a pretrained model. See journal/compact-sums.md.
+    return (0.08 * math.log2(update_count) - 0.27) * recipe.parameter_count
+
+
 def forecast_resources(
     settings: RunSettings, workload: Workload, recipe: Recipe | None = None
 ) -> ResourceForecast:
@@ -58,6 +76,7 @@ def forecast_resources(
     for group, update_size, delta_size in zip(groups, update_sizes, delta_sizes, strict=True):
         round_bytes = contribution_count * update_size + delta_size
         stored_bytes.update(dict.fromkeys(group, round(rounds_per_day * round_bytes)))
+    sum_bytes = _estimate_archived_sum_bytes(settings, recipe, contribution_count)
     return ResourceForecast(
         parameter_count=recipe.parameter_count,
         update_bytes=sum(update_sizes),
@@ -71,6 +90,8 @@ def forecast_resources(
         egress_bytes_per_day=download_bytes * workload.participant_count,
         storage_bytes_per_day=stored_bytes.total(),
         aggregator_storage_bytes_per_day=max(stored_bytes.values()),
-        archive_bytes_per_day=ingress_bytes,
+        archive_bytes_per_day=round(rounds_per_day * sum_bytes) + download_bytes
+        if sum_bytes
+        else ingress_bytes,
         archived_storage_bytes_per_day=download_bytes * len(groups[0]),
     )
