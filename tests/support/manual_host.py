@@ -83,6 +83,9 @@ def build_unauthorized_requests(owner, host, accused=None):
         knowledge_digest = compute_knowledge_digest(run_id, index, step_digests)
         return AuditPass(index, 0, header_digest, knowledge_digest)
 
+    def build_hint(index):
+        return disputes.Hint(auditor_index=index, contribution_id=0, header_digest=header_digest)
+
     for signed in sign_statements(build_own_header):
         yield stripes.UPLOAD_STRIPE, replace(upload, header=signed)
     for signed in sign_statements(lambda index: participation.Presence(index, 1, True)):
@@ -96,6 +99,8 @@ def build_unauthorized_requests(owner, host, accused=None):
     move = (disputes.CommitmentQuestion(), disputes.CommitmentAnswer(step_digests))
     for signed in sign_statements(lambda index: disputes.PartyCredential(index, header_digest)):
         yield disputes.SUBMIT_MOVE, disputes.MoveRequest(signed, *move)
+    for signed in sign_statements(build_hint):
+        yield disputes.SUBMIT_HINT, disputes.HintRequest(signed)
     for signed in sign_wrongly(owner.key, Order(1, EndRun())):
         yield participation.SUBMIT_ORDER, participation.OrderRequest(signed)
     for signed in sign_statements(ownership.InviteClaim):
