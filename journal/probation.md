@@ -28,10 +28,11 @@ program is built in depends on the release, and replay must not.
 |---|---|---|---|---|
 | Without probation (c4fc33ff) | 20 | 18.3 | 0 | 0.25 |
 | Keys on probation fake last | 20 | 18.7 | 14.6 | 0.20 |
+| The same | 60 | 19.0 | 14.6 | 0.45 |
 | They fake first (`--probation-first`) | 60 | 23.7 | 10.4 | 0.37 |
 | The first 20 of those seeds | 20 | 23.9 | 10.5 | 0.50 |
 
-Twenty seeds have a standard error of about 0.13. The attack ends when its passers are gone, and those never return. A returned key needs two partners at once, so it mostly exposes the first.
+Twenty seeds have a standard error of about 0.13, so these runs do not resolve whether probation helps the attacker. The attack ends when its passers are gone, and those never return. A returned key needs two partners at once, so it mostly exposes the first.
 
 **What we got wrong.** `state.convictions` now forgets a key, so every test that ended with "nobody is convicted" could pass although an honest key had been convicted and
 readmitted. Those read `tests/support/convictions.py` now. The checker judges each conviction at its entry, and was not affected. The changed timing also showed that a referee's
