@@ -30,6 +30,9 @@ The script was not kept: it is `create_cluster` with `PaceDevice`.
 the struck contribution. The wait is at most 5 s by default, but an hour in the demo, which hung twice under load. It now ends when no game can start. Only an execution that is shorter than
 `prompt_game_ms` waits at all.
 
+That was not enough. With executions of milliseconds, the wait for the challenge could expire, and 3 of 12 seeds of an attack test lost a fraud proof. No timeout wins that race under load,
+and a hint saves only one execution. So an auditor now hints only if an execution takes a tenth of a round and 250 ms. Longer executions can still end in a verdict without a proof.
+
 ## One step per call
 
 The first attempt split fused calls only on devices that need more than 0.1 s per contribution, on the guess that fusing is faster. It is not: the default decoder took 5.9 to 6.4 ms fused and

@@ -29,9 +29,9 @@ def create_paced_cluster():
     )
 
 
-async def start_run(cluster, host_behaviors=()):
+async def start_run(cluster, host_behaviors=(), audit_ms=AUDIT_MS):
     cluster.start_nodes()
-    behaviors = [PaceDevice(AUDIT_MS)]
+    behaviors = [PaceDevice(audit_ms)]
     cluster.start_participant(AUDITOR, is_host=False, is_auditor=True, behaviors=behaviors)
     await cluster.wait_for_state(lambda state: state.audits.pool.ready)
     cluster.start_participant(HOST, behaviors=host_behaviors)
@@ -92,6 +92,17 @@ def test_hint_costs_no_prompt_fraud_proof_and_its_case_ends(monkeypatch, referee
     state = cluster.loop.run(run_scenario())
     assert count_hints(cluster) == 1
     assert get_convictions(state)[HOST].offence is Offence.FALSE_OPERATION
+
+
+def test_auditor_with_short_executions_sends_no_hint():
+    cluster = create_paced_cluster()
+
+    async def run_scenario():
+        await start_run(cluster, [CorruptOperation(first_round=2)], audit_ms=ROUND_MS // 20)
+        return await cluster.wait_for_state(get_convictions)
+
+    assert cluster.loop.run(run_scenario()).convictions[HOST].offence is Offence.FALSE_OPERATION
+    assert count_hints(cluster) == 0
 
 
 def test_false_hint_convicts_nobody_and_suspends_the_keys_hints(monkeypatch):

@@ -59,6 +59,9 @@ MAX_SUSPENDED_AUDITS = 3
 PACING_SLACK_MS = 50
 FINDING_POLL_INTERVAL_MS = 1_000
 HINT_TIMEOUT_MS = 5_000
+# A hint saves one execution, and can cost the fraud proof. An execution must exceed both of these.
+MIN_HINTED_ROUND_FRACTION = 1 / 10
+MIN_HINTED_EXECUTION_MS = 250
 
 
 async def reexecute_header(
@@ -299,6 +302,10 @@ class Auditor:
     def _send_hints(self, task: AuditTask) -> None:
         """Let the referees start while this machine repeats its execution. Nothing is retried."""
         context = self._context
+        execution_ms = 1000 * context.engine.estimate_speed().contribution_seconds
+        min_ms = MIN_HINTED_ROUND_FRACTION * context.resources.round_ms
+        if execution_ms < max(MIN_HINTED_EXECUTION_MS, min_ms):
+            return
         hint = Hint(
             auditor_index=context.participant_index,
             contribution_id=task.contribution_id,
