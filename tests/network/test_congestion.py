@@ -85,6 +85,7 @@ def test_clients_that_are_all_slow_get_more_transfers_and_not_a_lower_rate():
         (60_000, TcpStatistics(60_000, 0, 9_000, 3, 8_000), False),
         (60_000, TcpStatistics(60_000, 0, 9_000, 3, 8_001), True),
         (60_000, TcpStatistics(60_000, 0, 4_000, 3, 8_001), None),
+        (60_000, TcpStatistics(90_000, 1, 4_000, 3, 4_000), None),
     ],
 )
 def test_connection_shows_delay_loss_and_backlog(before_rtt_us, after, expected):

@@ -95,6 +95,16 @@ def test_excess_downloads_are_told_when_to_return_and_status_names_the_link(link
     assert link.loop.run_until_complete(list_codes()) == []
 
 
+def test_nobody_is_refused_before_the_link_has_been_full(link, monkeypatch):
+    monkeypatch.setattr("roundledger.network.link_scheduler.MAX_QUEUE_WAIT_MS", 100)
+    link.scheduler = LinkScheduler()
+    link.loop.create_task(link.scheduler.run())
+    for index in range(300):
+        link.start_transfer(f"stalled-{index}", is_stalled=True)
+    link.measure_shares(6)
+    assert not link.refusals and len(link.sent_bytes) == 300
+
+
 def test_clients_that_stop_reading_exclude_nobody(link):
     for index in range(100):
         link.start_transfer(f"stalled-{index}", is_stalled=True)

@@ -90,14 +90,11 @@ def is_congested(
 
     `recent_bytes` are too new to count as a backlog.
     """
-    if after.retransmit_count > before.retransmit_count:
+    acknowledged_bytes = after.acknowledged_bytes - before.acknowledged_bytes
+    if after.unsent_bytes and acknowledged_bytes < MIN_BACKLOG_PROGRESS_BYTES:
+        return None  # Otherwise, clients that do not read could lower the rate of all others.
+    if after.retransmit_count > before.retransmit_count or after.unsent_bytes > recent_bytes:
         return True
-    if after.unsent_bytes > recent_bytes:
-        # Otherwise, clients that do not read could lower the rate of all others.
-        return (
-            after.acknowledged_bytes >= before.acknowledged_bytes + MIN_BACKLOG_PROGRESS_BYTES
-            or None
-        )
     if (acknowledgement_count := after.received_segment_count - before.received_segment_count) <= 0:
         return None
     # A paced connection gets few acknowledgements, so its smoothed value lags by seconds.

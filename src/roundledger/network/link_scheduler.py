@@ -165,8 +165,10 @@ class LinkScheduler:
 
     def describe_overload(self) -> str | None:
         """Return a message for operators if transfers are waiting for a full link."""
-        is_rate_known = self._configured_rate or self._controller.was_recently_congested
-        if not is_rate_known or (count := self.count_waiting_transfers()) < MIN_FULL_TRANSFER_COUNT:
+        if (
+            not self._is_rate_known()
+            or (count := self.count_waiting_transfers()) < MIN_FULL_TRANSFER_COUNT
+        ):
             return None
         return (
             f"its outgoing link is full at about {8e-6 * self.bytes_per_second:.0f} Mbit/s, and "
@@ -181,10 +183,21 @@ class LinkScheduler:
     async def wait_for_admission(self, flow: Flow, priority: Priority) -> None:
         """Wait until one more transfer can get a useful rate, or raise `QueuedError`."""
         queues = self._queues[priority]
-        started_count = queues.started_count
+        started_count, loop = queues.started_count, asyncio.get_running_loop()
+        # A crowd that is refused at once would return at once, with a burst of handshakes.
+        wait_seconds = random.uniform(0.5, 1) * MAX_QUEUE_WAIT_MS / 1000
+        timer: asyncio.TimerHandle
+
+        def expire_if_full() -> None:
+            nonlocal timer
+            if self._is_rate_known():
+                timeout.reschedule(loop.time())
+            else:  # The rate is still growing, so the queue will soon be empty.
+                timer = loop.call_later(INTERVAL_SECONDS, expire_if_full)
+
+        timer = loop.call_later(wait_seconds, expire_if_full)
         try:
-            # A crowd that is refused at once would return at once, with a burst of handshakes.
-            async with asyncio.timeout(random.uniform(0.5, 1) * MAX_QUEUE_WAIT_MS / 1000):
+            async with asyncio.timeout(None) as timeout:
                 await self._wait_for_turn(flow, queues.queued)
         except TimeoutError:
             wait_count = queues.queued.size / (1 + queues.started_count - started_count)
@@ -193,6 +206,8 @@ class LinkScheduler:
                 f"this node's link is full, and {queues.queued.size} other downloads wait for it",
                 retry_after_ms=min(MAX_RETRY_AFTER_MS, retry_after_ms),
             ) from None
+        finally:
+            timer.cancel()
         queues.started_count += 1
 
     async def acquire_bytes(self, flow: Flow, priority: Priority, max_bytes: int) -> int:
@@ -210,6 +225,9 @@ class LinkScheduler:
             self._interval.granted_bytes -= credit_bytes
             self._free_time -= credit_bytes / self.bytes_per_second
             self._grant_turns()
+
+    def _is_rate_known(self) -> bool:
+        return bool(self._configured_rate) or self._controller.was_recently_congested
 
     async def _wait_for_turn(self, flow: Flow, queue: _TurnQueue) -> None:
         granted = asyncio.get_running_loop().create_future()
