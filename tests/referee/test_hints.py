@@ -101,8 +101,8 @@ def test_auditor_with_short_executions_sends_no_hint():
         await start_run(cluster, [CorruptOperation(first_round=2)], audit_ms=ROUND_MS // 20)
         return await cluster.wait_for_state(get_convictions)
 
-    assert cluster.loop.run(run_scenario()).convictions[HOST].offence is Offence.FALSE_OPERATION
-    assert count_hints(cluster) == 0
+    assert list(cluster.loop.run(run_scenario()).convictions) == [HOST]
+    assert (count_hints(cluster), len(cluster.list_events(ChallengeOpened))) == (0, 1)
 
 
 def test_false_hint_convicts_nobody_and_suspends_the_keys_hints(monkeypatch):
