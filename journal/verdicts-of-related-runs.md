@@ -45,3 +45,16 @@ be retired, but logs nothing. A closing statement gives only an upper bound of t
 
 `tests/ledger/test_related_runs.py`, `tests/replica/test_related_runs.py`, and the simulator's feature `related_runs`, in which a scripted
 parent proves fakes during the faults. In its first 24 seeds, 9 convicted a key that way, and none failed.
+
+## Reports from before a pardon
+
+Anybody can keep a cosigned report and submit it later. One from before a pardon banned the pardoned key in a successor, if it arrived
+before the parent's current report or closing statement; the independent check reproduced that after a hand-over and after a restore.
+A verdict is imported once, so the newer report lifted nothing.
+
+| Option | Result |
+|---|---|
+| Let a newer report lift the conviction | Not built. The key's work would already have been struck |
+| **Answer `unavailable` to a submitted report with verdicts until the ledger has its parent's status** | Chosen. Volunteers repeat it at their next renewal |
+
+If the parent never answers and has no closing statement, its later convictions therefore do not reach the successor. `fetch` then fails for the unchecked ancestor.

@@ -3,19 +3,23 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.harness.behaviors import Equivocate
 from roundledger.protocol import orders
 from roundledger.protocol.api import participation, reads, related_runs
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.related_runs import KeyVerdict
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.verify.ancestry import AncestorSources, fetch_ancestry
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
-from tests.support.related_runs import build_successor, sign_closing
+from tests.support.related_runs import build_successor, sign_closing, sign_report
 
 
 def list_urls(run_name):
@@ -115,5 +119,36 @@ def test_closing_statement_stands_in_for_the_parent(is_submitted):
         assert (await session.call_replica(related_runs.GET_CLOSINGS, Read())).closings == (
             closing,
         )
+
+    parent.loop.run(run_scenario())
+
+
+def test_a_report_from_before_a_pardon_convicts_nobody():
+    parent = create_parent()
+
+    async def run_scenario():
+        successor = await hand_over(parent)
+        successor.start_nodes()
+        successor.start_participant(0)
+        state = await successor.wait_for_state(lambda state: 0 in state.participants)
+        conviction = Conviction(0, 5, Offence.FALSE_HEADER, Slot(1, bytes(32), 0), None)
+        invite_key = state.participants[0].audits.invite_key
+        verdict = KeyVerdict(conviction=conviction, invite_key=invite_key, run_id=parent.run.run_id)
+        old_request = related_runs.ReportRequest(sign_report(parent.keyed_run, verdicts=(verdict,)))
+        session = successor.create_session("reader")
+        session.retry_timeout_ms = 2_000
+        with pytest.raises(UnavailableError, match="parent"):
+            await session.call_replica(related_runs.SUBMIT_VERDICTS, old_request)
+        pardoned = (replace(verdict, is_pardoned=True),)
+        closing = sign_closing(
+            parent.keyed_run, await fetch_finalization(parent), verdicts=pardoned
+        )
+        await session.call_replica(
+            related_runs.SUBMIT_CLOSING, related_runs.ClosingRequest(closing)
+        )
+        await session.call_replica(related_runs.SUBMIT_VERDICTS, old_request)
+        state = await successor.wait_for_state(lambda state: state.related.closings)
+        await asyncio.sleep(5)
+        assert not state.convictions
 
     parent.loop.run(run_scenario())

@@ -9,7 +9,8 @@ from roundledger.ledger.related_runs.state import Ancestor
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.certificates import AncestorStatus
-from roundledger.protocol.related_runs import KeyVerdict, merge_statuses
+from roundledger.protocol.manifest import compute_run_id
+from roundledger.protocol.related_runs import KeyVerdict, VerdictReport, merge_statuses
 
 # Bounds the state and each certificate. Readers ask earlier ancestors themselves.
 MAX_ANCESTOR_COUNT = 256
@@ -25,6 +26,14 @@ def count_own_ancestors(state: LedgerState) -> int:
     """Count the nearest ancestors that the owner handed over. Only those share participants."""
     owner_key, ancestors = state.manifest.owner_key, state.related.ancestors
     return len(list(takewhile(lambda item: item.owner_key == owner_key, ancestors)))
+
+
+def awaits_parent_status(state: LedgerState, report: VerdictReport) -> bool:
+    """Return whether `report` may state a conviction whose pardon the ledger does not know yet."""
+    if not count_own_ancestors(state) or (parent := state.related.ancestors[0]).status:
+        return False
+    is_of_parent = compute_run_id(report.manifest.body) == parent.link.run_id
+    return is_of_parent and bool(report.notice.body.verdicts)
 
 
 def update_ancestors(

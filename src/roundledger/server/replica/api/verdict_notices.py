@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements, list_withdrawals
+from roundledger.ledger.related_runs.ancestors import awaits_parent_status
 from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.revisions import needs_revision
@@ -88,6 +89,9 @@ class VerdictNoticeService:
             return Reply(self._state.position)
         except RejectedCommandError as error:
             raise InvalidRequestError(str(error)) from error
+        # A submitted report can have any age. The leader's own poll gets the current one.
+        if isinstance(command, RecordReport) and awaits_parent_status(self._state, command.report):
+            raise UnavailableError("the ledger has yet to log its parent's own report or closing")
         reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
         await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
         if reply.rejection:
