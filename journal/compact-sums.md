@@ -26,7 +26,8 @@ Exports keep plain sums, so their format did not change. They are therefore abou
 ## When a round is uploaded
 
 With `archive_sums`, a round waits for retention before its upload. Uploading the sum at finality under the names of a pruned round was rejected:
-repair takes such blocks as proof that the updates were deleted. The second bucket gets the backup at finality instead. Without one, a waiting round is only on its group's disks.
+repair takes such blocks as proof that the updates were deleted. The second bucket gets the backup at finality instead. Without one, a waiting round is only on its group's disks,
+and a missed fake would be lost with them. The default was first on for any archive; it now needs the second bucket, until the first one also takes the backup at finality.
 A round waits for a bounded time, and not at all on a short disk, because only later rounds would end its wait.
 
 Rounds of fewer than 245 hosts keep their updates, although a compact sum is smaller. That threshold also says whether a stored backup holds a sum or updates.

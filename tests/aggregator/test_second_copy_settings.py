@@ -54,12 +54,13 @@ def test_a_large_run_with_an_archive_needs_a_second_copy(tmp_path, monkeypatch):
         (PARAMETER_COUNT, {"retention_rounds": 3}, (True, 3)),
         (PARAMETER_COUNT, {"archive_sums": False}, (False, None)),
         (PARAMETER_COUNT, {"audit_rate": 0.5}, (None, None)),
+        (PARAMETER_COUNT, {"backup_archive": None, "is_archive_replicated": True}, (None, None)),
         (PARAMETER_COUNT + 1, {}, (None, None)),
     ],
 )
 def test_a_large_audited_run_archives_sums(tmp_path, monkeypatch, large_count, options, expected):
     monkeypatch.setattr(archive_defaults, "LARGE_RUN_PARAMETER_COUNT", large_count)
-    options |= {"archive": ARCHIVE, "is_archive_replicated": True}
+    options = {"archive": ARCHIVE, "backup_archive": replace(ARCHIVE, bucket="backups")} | options
     settings = create_node_directory(tmp_path, **options)[1].read_config().settings.aggregator
     assert (settings.archive_sums, settings.retention_rounds) == expected
 

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from roundledger.client.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
@@ -243,7 +243,8 @@ def test_a_large_run_archives_only_sums_and_deltas():
     )
 
     def count_daily_bytes(**settings):
-        nodes = NodeSettings(aggregator=AggregatorSettings(archive=archive, **settings))
+        settings |= {"archive": archive, "backup_archive": replace(archive, bucket="backups")}
+        nodes = NodeSettings(aggregator=AggregatorSettings(**settings))
         run_settings = RunSettings(rounds=RoundSettings(round_seconds=90), nodes=nodes)
         return forecast_resources(
             run_settings, Workload(600, auditing_share=1), recipe

@@ -62,8 +62,9 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # default. Set it if storage costs more than that. See journal/aggregator-retention.md.
     retention_rounds: Positive | None = None
     # Uploads a round only after retention, so that the archive gets its sum and never its updates.
-    # `init` sets this and `retention_rounds` for a large, fully audited run with an archive, unless
-    # it is false. See journal/compact-sums.md.
+    # `init` sets this and `retention_rounds` for a large, fully audited run with `backup_archive`.
+    # Without one it is off: no bucket would have a round before retention.
+    # See journal/compact-sums.md.
     archive_sums: bool | None = None
 
     def __post_init__(self) -> None:
