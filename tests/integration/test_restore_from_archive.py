@@ -5,10 +5,15 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
+from roundledger.ledger.state import create_state
+from roundledger.ledger.transition import apply_entry
 from roundledger.owner.creation import create_run
+from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
+from roundledger.protocol.orders import AmendSchedule
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.schedule import Schedule
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
 from roundledger.server.aggregator.store.s3_archive import S3Archive
@@ -32,7 +37,12 @@ async def wait_for_archive(run, settings, round_number):
             for certificate in await archive.list_certificates(1):
                 if certificate.finalization.round_number == round_number:
                     with suppress(NotFoundError):
-                        return await archive.rebuild_stripe(certificate.finalization, 0)
+                        state = create_state(run)
+                        async for entry in archive.iterate_entries(1):
+                            apply_entry(state, entry)
+                        return await archive.rebuild_stripe(
+                            certificate.finalization, 0, list_schedules=state.list_schedules
+                        )
             await asyncio.sleep(0.2)
 
 
@@ -53,7 +63,9 @@ def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(tm
             with start_volunteer(path, "second"):
                 wait_for_status(path, lambda status: status["host_count"] == 2)
                 run_json("revoke", path, 0)
-                wait_for_status(path, lambda status: status["final_round"] > backup_round + 2)
+                asyncio.run(issue_orders(Owner(path), [AmendSchedule(Schedule(peak_ppm=300_000))]))
+                amended_round = run_json("status", path)["head_round"] + 2
+                wait_for_status(path, lambda status: status["final_round"] > amended_round)
                 run_json("pause", path)
                 status = wait_for_status(path, lambda status: not status["non_final_round_count"])
             asyncio.run(wait_for_archive(Owner(path).run, archive, status["final_round"]))

@@ -1,15 +1,19 @@
 """The archive as a source of `restore`. It has the ledger, the certificates and the rounds."""
 
 import asyncio
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 
+from roundledger.ledger.state import LedgerState, create_state
+from roundledger.ledger.transition import apply_entry
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.recovery.history_directory import iterate_stored_entries
 from roundledger.owner.recovery.sources import Source, StoredCheckpoint, verify_own_certificate
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.certificates import Finalization
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, DecodingError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
@@ -39,7 +43,7 @@ def download_archive_source(directory: RunDirectory, scratch_path: Path) -> Sour
             f"cannot read {_NAME}, which can have later rounds: {error}; try again, or pass "
             "--skip-archive if it is lost"
         ) from error
-    rebuild = partial(_rebuild_stripes, archive, run)
+    rebuild = partial(_rebuild_stripes, archive, cache(partial(_apply_ledger, run, ledger)))
     checkpoints = [StoredCheckpoint(_NAME, i, partial(rebuild, i.finalization)) for i in verified]
     return Source(_NAME, checkpoints=checkpoints, ledger=ledger)
 
@@ -64,8 +68,18 @@ async def _store_ledger(archive: RecoveryArchive, directory: ExportDirectory) ->
         directory.write_segment(first_index, entries)
 
 
+def _apply_ledger(run: Run, ledger: ExportDirectory) -> LedgerState:
+    """The entries are unverified. Wrong schedules would give a stripe that is not certified."""
+    state = create_state(run)
+    with suppress(DecodingError):
+        for entry in iterate_stored_entries(ledger):
+            apply_entry(state, entry)
+    return state
+
+
 def _rebuild_stripes(
-    archive: RecoveryArchive, run: Run, finalization: Finalization
+    archive: RecoveryArchive, get_state: Callable[[], LedgerState], finalization: Finalization
 ) -> Sequence[StripeState]:
-    indexes = range(run.manifest.recipe.stripe_count)
-    return [asyncio.run(archive.rebuild_stripe(finalization, index)) for index in indexes]
+    state = get_state()
+    rebuild = partial(archive.rebuild_stripe, finalization, list_schedules=state.list_schedules)
+    return [asyncio.run(rebuild(index)) for index in range(state.manifest.recipe.stripe_count)]

@@ -6,7 +6,7 @@ See journal/recovery-from-the-archive.md.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from random import Random
 
@@ -17,6 +17,7 @@ from roundledger.protocol.encoding import MEBIBYTE, Buffer, Positive, Record
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.schedule import Schedule
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import (
     Archive,
@@ -50,6 +51,9 @@ SPAN_ENTRY_COUNT = 4096
 WINDOW_ROUND_COUNT = 32
 MAX_SEGMENT_BYTES = 256 * MEBIBYTE
 _STATE_RECORD_NAME = "commit"
+
+# Returns the amended schedules that apply to a round.
+_ScheduleSource = Callable[[int], Sequence[Schedule]]
 
 
 class LedgerSegment(Record, frozen=True):
@@ -207,6 +211,7 @@ class RecoveryArchive:
         finalization: Finalization,
         stripe_index: int,
         load_initial_weights: InitialStripeSource | None = None,
+        list_schedules: _ScheduleSource = lambda _: (),
     ) -> StripeState:
         """Return a stripe of the certified checkpoint, or raise `NotFoundError`."""
         stripe = Stripe(self._run.manifest, AggregatorSettings(), stripe_index, 1)
@@ -218,13 +223,13 @@ class RecoveryArchive:
                 continue
             indexes = await _list_indexes(rounds, record.commit.round_number, number)
             if held := await self._objects.read_state(stripe_index, window, record):
-                state = await _advance_state(stripe, rounds, held.state, indexes)
+                state = await _advance_state(stripe, rounds, held.state, indexes, list_schedules)
                 if _is_certified(state, finalization.checkpoint, stripe_index):
                     return state
         if load_initial_weights:
             indexes = await _list_indexes(rounds, 0, number)
             state = build_initial_state(stripe.recipe, load_initial_weights(stripe_index))
-            state = await _advance_state(stripe, rounds, state, indexes)
+            state = await _advance_state(stripe, rounds, state, indexes, list_schedules)
             if _is_certified(state, finalization.checkpoint, stripe_index):
                 return state
         raise NotFoundError(f"no archived state of {stripe.directory} leads to round {number}")
@@ -255,12 +260,17 @@ async def _list_indexes(
 
 
 async def _advance_state(
-    stripe: Stripe, rounds: ArchivedRounds, state: StripeState, indexes: Sequence[FinalIndex]
+    stripe: Stripe,
+    rounds: ArchivedRounds,
+    state: StripeState,
+    indexes: Sequence[FinalIndex],
+    list_schedules: _ScheduleSource,
 ) -> StripeState:
     for index in indexes:
         try:
             stripe_sum = await rounds.compute_sum(index)
         except (DamagedRecordError, VerificationError) as error:
             raise NotFoundError(str(error)) from error
-        state, _, _ = await asyncio.to_thread(advance_stripe, stripe.recipe, state, stripe_sum)
+        recipe = stripe.recipe.append_schedules(list_schedules(index.commit.round_number))
+        state, _, _ = await asyncio.to_thread(advance_stripe, recipe, state, stripe_sum)
     return state
