@@ -10,7 +10,8 @@ After a power cut, no replica is active, so only the cold quorum of *all* unsusp
 A replica on an empty disk votes for anybody and acknowledges what it is sent. The declaration lets the others assume exactly that, so it is as safe as the
 replacement, under the same condition: that replica counts among the minority that may lose data. It needs no new log entry. Once the survivors
 have rejoined, they are a normal quorum and suspend the absent replica. The first version waited the usual 30 s for that,
-and a simulated second power cut within them needed a second declaration. It now waits 2 s.
+and a simulated second power cut within them needed a second declaration. It now waits 2 s. That missed a leader that the lost replica had
+answered earlier in its term (simulator seed 769), so a declaration also makes the replica overdue at a sitting leader.
 
 A randomized model of the protocol, with message loss, partitions, old disks and declarations of replicas that were only cut off, compared the variants.
 Each ran 3,000 seeds of 2,000 steps:

@@ -199,7 +199,7 @@ class DeclaredLossRun(RandomRun):
             if item in lost:
                 item.has_lost_state = True
             else:
-                item.core.log.declare_loss(loss)
+                item.core.declare_loss(loss)
 
 
 @pytest.mark.parametrize(("replica_count", "seed_count"), [(3, 60), (5, 20)])

@@ -79,7 +79,7 @@ class Interpreter:
         nodes = self._group.nodes
         indexes = frozenset(node.index for node in self._select_nodes(names))
         for node in nodes:
-            node.core.log.declare_loss(
+            node.core.declare_loss(
                 DeclaredLoss(indexes, tuple(item.core.own.nonce for item in nodes))
             )
 

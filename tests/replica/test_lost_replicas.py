@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from roundledger.consensus.membership import DeclaredLoss
 from roundledger.owner.lost_replicas import declare_lost
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.lost_replicas import (
@@ -106,3 +107,19 @@ async def test_declaration_is_void_after_a_restart(cluster):
     await asyncio.sleep(10)
     with pytest.raises(InvalidRequestError, match="repeat the command"):
         await cluster.call_node("replica-0", DECLARE_LOST, request)
+
+
+def test_a_leader_suspends_a_declared_replica_that_had_answered_it():
+    cluster = ReplicaCluster(replica_count=3)
+
+    async def run_scenario():
+        await cluster.finalize_rounds(1)
+        leader = next(node.log for node in cluster.nodes.values() if node.log.is_leader)
+        index = (leader.get_incarnation().replica_index + 1) % 3
+        nonces = tuple(leader.list_member_nonces())
+        cluster.kill_process(cluster.replica_names[index])
+        await asyncio.sleep(1)
+        leader.declare_loss(DeclaredLoss(frozenset([index]), nonces))
+        await wait_until(lambda: index not in leader.list_unsuspended_indexes(), 10_000)
+
+    cluster.run_scenario(run_scenario)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from roundledger.consensus.guarded import guard_attributes, verify_attributes
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import Log, Provenance, StoredState, Write
-from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE
+from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE, DeclaredLoss
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -237,6 +237,11 @@ class Consensus:
             self._send_vote_reply(self._unanswered_vote, is_granted=True)
             self._unanswered_vote = None
         self._advance_state()
+
+    def declare_loss(self, loss: DeclaredLoss) -> None:
+        self.log.declare_loss(loss)
+        if isinstance(self.role, Leadership):
+            self.role.mark_overdue(loss.lost_indexes)
 
     def yield_leadership(self) -> None:
         """Stop leading or campaigning, and let the other replicas campaign first."""

@@ -118,6 +118,12 @@ class Leadership:
         self._health = health or self._health
         return self._next_sequence
 
+    def mark_overdue(self, replica_indexes: frozenset[int]) -> None:
+        """Suspend these without the usual wait, unless they answer again."""
+        for replica_index in replica_indexes & self.progress.keys():
+            progress = self.progress[replica_index]
+            progress.absence_ms = max(progress.absence_ms, self._settings.suspend_timeout_ms)
+
     def suspend_absent_replicas(self, elapsed_ms: int, contact_age_ms: float) -> None:
         """`contact_age_ms` is the age of the latest request that a quorum has answered."""
         for progress in self.progress.values():

@@ -121,7 +121,7 @@ class ReplicatedLog(LogView):
 
     def declare_loss(self, loss: DeclaredLoss) -> None:
         self._get_reader()
-        self._core.log.declare_loss(loss)
+        self._core.declare_loss(loss)
 
     def yield_leadership(self) -> None:
         self._core.yield_leadership()
