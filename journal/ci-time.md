@@ -19,8 +19,8 @@ integration extra 59 s. The rest was the first installation and the integration 
 
 ## What limits it
 
-The stages that use all cores now add up to about 13 minutes: installation 104 s, `make test` 217 s, the seeds 126 s and the integration tests
-about 360 s, all measured beside other work. The integration tests use 6,700 core-seconds, so 32 cores need at least 210 s for them. The installation
+One run in a fresh clone then took 720 s: installation 104 s, `make test` 217 s, the seeds 126 s and the integration tests 273 s.
+Other tests shared the machine during its first two stages. The integration tests use 6,700 core-seconds, so 32 cores need at least 210 s for them. The installation
 compiles the kernels on one core.
 
 A Llama's `init` with one thread per core raised the load to 500 under 20 workers, and its tests timed out. It now sizes its threads to the model.
