@@ -5,7 +5,7 @@ Without a step, everything runs on this machine. On separate machines, whose clo
   prepare  --directory DIR --servers NAME...    then copy DIR to every machine
   servers  --directory DIR --machine NAME       on each server machine, until it is stopped
   hosts    --directory DIR --share INDEX COUNT --records FILE    on each host machine
-  report   --directory DIR --records FILE...
+  report   --directory DIR --records FILE...    with every machine's files in DIR/logs
 """
 
 import argparse
@@ -13,6 +13,7 @@ import asyncio
 import math
 import sys
 import tempfile
+import time
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -20,12 +21,15 @@ from urllib.parse import urlsplit
 import msgspec
 import uvloop
 
+from benchmarks.large_run import node
 from benchmarks.large_run.hosts import run_hosts
 from benchmarks.large_run.records import MachineRecord
 from benchmarks.large_run.report import Report
+from benchmarks.large_run.usage import record_usage
 from benchmarks.large_run.workload import create_large_run, read_workload, write_workload
 from benchmarks.reporting import create_parser, print_result
-from roundledger.harness.cluster import NODE_MODULE, LocalCluster
+from roundledger.concurrency import TaskScope
+from roundledger.harness.cluster import LocalCluster
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.processes import start_child
 from roundledger.network.http_transport import HttpTransport
@@ -50,6 +54,7 @@ def parse_options() -> argparse.Namespace:
     add("--directory", type=Path, help="the run directory; default: a temporary one")
     add("--hosts", type=int, default=600)
     add("--parameters", type=int, default=150_000_000)
+    add("--stripes", type=int, help="default: as for a Llama of this size")
     add("--rounds", type=int, default=3, help="end when this round is final")
     add("--round-seconds", type=float, help="seal at deadlines instead of when every host is in")
     add("--compute-seconds", type=float, default=0, help="the slowest host's time for an update")
@@ -84,28 +89,35 @@ def parse_options() -> argparse.Namespace:
 async def run_locally(path: Path, options: argparse.Namespace) -> MachineRecord:
     owner = create_large_run(path, options)
     compile_kernels([LARGE_MODEL_CODEC])
-    async with LocalCluster(path) as cluster:
+    async with LocalCluster(path, node_module=node.__name__) as cluster, TaskScope() as scope:
+        usage_path = owner.directory.logs_path / "servers-local.usage"
+        scope.create_task(record_usage(usage_path, cluster.get_pids))
         write_workload(owner, options)
         record = await run_hosts(path, slice(0, None), options.host_processes)
-        if crashed_names := [name for name, node in cluster.nodes.items() if node.crash_count]:
+        if crashed_names := [name for name, item in cluster.nodes.items() if item.crash_count]:
             sys.exit(f"{crashed_names} crashed")
     return record
 
 
 async def run_servers(directory: RunDirectory, machine: str) -> None:
     """Run the nodes of `machine` until one exits."""
-    processes = [
-        start_child(
-            NODE_MODULE,
+    processes = {
+        name: start_child(
+            node.__name__,
             [str(directory.get_node_directory(name).path)],
             log_path=directory.logs_path / f"{name}.log",
         )
         for name, url in directory.read_urls().urls.items()
         if urlsplit(url).hostname == machine
-    ]
+    }
     if not processes:
         sys.exit(f"the run has no node on machine {machine!r}")
-    await next(asyncio.as_completed([process.wait_for_exit() for process in processes]))
+    pids = {name: process.pid for name, process in processes.items()}
+    # A replacement machine writes its own file, because its counters start again.
+    usage_path = directory.logs_path / f"servers-{machine}-{time.time():.0f}.usage"
+    async with TaskScope() as scope:
+        scope.create_task(record_usage(usage_path, pids.copy))
+        await next(asyncio.as_completed([item.wait_for_exit() for item in processes.values()]))
     sys.exit(f"a node exited; see {directory.logs_path}")
 
 
@@ -123,8 +135,9 @@ async def wait_for_servers(directory: RunDirectory) -> None:
 
 
 def print_report(path: Path, records: list[MachineRecord], as_json: bool) -> None:
-    manifest = RunDirectory(path).read_run().manifest
-    fields = Report(manifest, read_workload(path), records).build_fields()
+    directory = RunDirectory(path)
+    manifest = directory.read_run().manifest
+    fields = Report(manifest, read_workload(path), records, directory.logs_path).build_fields()
     print_result(fields, as_json)
     if fields["violations"]:
         sys.exit(1)

@@ -9,7 +9,9 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.large_run import worker
-from benchmarks.large_run.records import LedgerRecord, MachineRecord, SlotTimes
+from benchmarks.large_run.archive import count_archived_bytes
+from benchmarks.large_run.records import CallTime, LedgerRecord, MachineRecord, PassTime, SlotTimes
+from benchmarks.large_run.usage import record_usage
 from benchmarks.large_run.workload import Workload, read_workload
 from benchmarks.reporting import print_progress
 from roundledger.client.connection import connect_run
@@ -71,14 +73,21 @@ async def run_hosts(path: Path, share: slice, process_count: int) -> MachineReco
         observer.listeners.append(partial(ledger.add_entry, observer.state))
         observer.listeners.append(partial(_print_entry, observer))
         scope.create_task(observer.run())
+        scope.create_task(record_usage(directory.logs_path / f"hosts-{share.start}.usage"))
         await _drive_participants(workload, share, observer, hosts, others)
-    slots = msgspec.json.Decoder(SlotTimes).decode_lines(times_path.read_bytes())
+    kinds = SlotTimes, PassTime, CallTime
+    times = msgspec.json.Decoder(SlotTimes | PassTime | CallTime).decode_lines(
+        times_path.read_bytes()
+    )
+    slots, passes, calls = ([item for item in times if type(item) is kind] for kind in kinds)
     stripe_indexes = range(run.manifest.recipe.stripe_count)[share]
     print_progress(f"recomputing stripes {list(stripe_indexes)}")
     check = partial(_list_wrong_rounds, load_program(run.manifest.recipe), ledger.final_rounds)
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         results = await asyncio.to_thread(list, pool.map(check, stripe_indexes))
-    return MachineRecord(ledger, slots, dict(zip(stripe_indexes, results, strict=True)))
+    archived_bytes = {} if share.start else await count_archived_bytes(directory)
+    wrong_rounds = dict(zip(stripe_indexes, results, strict=True))
+    return MachineRecord(ledger, slots, passes, calls, archived_bytes, wrong_rounds)
 
 
 async def _drive_participants(

@@ -14,7 +14,7 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound, FinalRound, Rollback
 
 
-class SlotTimes(Struct):
+class SlotTimes(Struct, tag=True):
     slot: Slot
     started: float
     # When the host's own download of the delta ended.
@@ -24,12 +24,25 @@ class SlotTimes(Struct):
     accepted: float | None = None
 
 
+class PassTime(Struct, frozen=True, tag=True):
+    slot: Slot
+    time: float
+
+
+class CallTime(Struct, frozen=True, tag=True):
+    endpoint_name: str
+    seconds: float
+    # False if the call failed, or was cancelled because another one answered first.
+    is_answered: bool
+
+
 class LedgerRecord(Struct):
     # By log index.
     entry_times: dict[int, float] = field(default_factory=dict)
     entry_ledger_ms: dict[int, int] = field(default_factory=dict)
     # By round number: its first opening.
     open_indexes: dict[int, int] = field(default_factory=dict)
+    final_indexes: dict[int, int] = field(default_factory=dict)
     # Those of every lineage, by the digest of the weights that they produced.
     commits: dict[Digest, CommittedRound] = field(default_factory=dict)
     final_rounds: list[FinalRound] = field(default_factory=list)
@@ -44,6 +57,7 @@ class LedgerRecord(Struct):
         self.rollbacks, self.convicted_indexes = state.rollbacks, sorted(set(list_offenders(state)))
         if outcome.final_round:
             self.final_rounds.append(outcome.final_round)
+            self.final_indexes[state.final_round] = state.log_index
         match None if outcome.rejection else outcome.command:
             case entries.OpenRound(round_number):
                 self.open_indexes.setdefault(round_number, state.log_index)
@@ -58,5 +72,9 @@ class LedgerRecord(Struct):
 class MachineRecord(Struct, frozen=True):
     ledger: LedgerRecord
     slots: list[SlotTimes]
+    passes: list[PassTime]
+    calls: list[CallTime]
+    # By round number. Only the first machine counts them.
+    archived_bytes: dict[int, int]
     # By stripe index: the final rounds whose committed result differs from a recomputation.
     wrong_rounds: dict[int, list[int]]

@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from pathlib import Path
 from statistics import median
 
 from benchmarks.large_run.records import MachineRecord, SlotTimes
+from benchmarks.large_run.timeline import Timeline
 from benchmarks.large_run.workload import Workload
 from benchmarks.reporting import summarize_samples
 from roundledger.protocol.encoding import encode
@@ -16,13 +18,18 @@ from roundledger.training.codecs import create_codec
 
 class Report:
     def __init__(
-        self, manifest: Manifest, workload: Workload, records: Sequence[MachineRecord]
+        self,
+        manifest: Manifest,
+        workload: Workload,
+        records: Sequence[MachineRecord],
+        logs_path: Path,
     ) -> None:
         self._manifest = manifest
         self._workload = workload
         self._records = records
         self._ledger = records[0].ledger
         self._final_rounds = self._ledger.final_rounds[: workload.final_round]
+        self._timeline = Timeline(logs_path, records, len(workload.hosts), self._get_time)
         self._slots = [times for record in records for times in record.slots]
         self._final_slots = {
             (final_round.commit.round_number, item.host_index)
@@ -42,6 +49,7 @@ class Report:
             for digest, commit in commits.items()
         ]
         violations = list(self._find_violations())
+        archived = [count for item in self._records for count in item.archived_bytes.values()]
         return {
             "parameter_count": parameter_count,
             "host_count": len(self._workload.hosts),
@@ -54,6 +62,8 @@ class Report:
             "round_seconds": median(self._list_round_seconds()),
             "seal_to_commit_seconds": median(map(self._get_commit_seconds, commits.values())),
             "reexecuted_count": self._final_rounds[-1].lineage_reexecuted_count,
+            "archived_bytes_per_round": median(archived) if archived else None,
+            **self._timeline.build_fields(),
             **self._measure_rollback(),
             **self._measure_late_joiners(),
             "rounds": rounds,

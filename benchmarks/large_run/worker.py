@@ -1,17 +1,19 @@
-"""A fleet process that appends the `SlotTimes` of its hosts to a file of JSON lines."""
+"""A fleet process that appends the times of its slots, passes and calls to a file of JSON lines."""
 
 import ctypes
 import platform
 import sys
 import time
+from functools import cached_property
 from pathlib import Path
 from random import Random
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.large_run.records import SlotTimes
+from benchmarks.large_run.records import CallTime, PassTime, SlotTimes
 from benchmarks.large_run.workload import get_mixed_compute_fraction
 from roundledger.client import events
 from roundledger.concurrency import run_concurrently
@@ -51,9 +53,9 @@ def map_round_memory(recipe: Recipe, host_count: int) -> None:
 class SlotTimer:
     """The transport and the event listener of one host."""
 
-    def __init__(self, transport: Transport, path: Path) -> None:
+    def __init__(self, transport: Transport, file: BinaryIO) -> None:
         self._transport = transport
-        self._path = path
+        self._file = file
         self._slots: dict[Slot, SlotTimes] = {}
         self._delta_time: float | None = None
 
@@ -65,7 +67,12 @@ class SlotTimer:
         *,
         timeout_ms: int,
     ) -> ReplyT:
-        reply = await self._transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+        start, is_answered = time.time(), False
+        try:
+            reply = await self._transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+            is_answered = True
+        finally:
+            self._write_record(CallTime(endpoint.name, time.time() - start, is_answered))
         if endpoint.name == GET_DELTA.name:
             self._delta_time = time.time()
         return reply
@@ -81,8 +88,12 @@ class SlotTimer:
                 times.upload_started = now
             case events.SlotEnded(slot, outcome) if times := self._slots.pop(slot, None):
                 times.accepted = now if outcome is events.SlotOutcome.ACCEPTED else None
-                with self._path.open("ab") as file:
-                    file.write(msgspec.json.encode(times) + b"\n")
+                self._write_record(times)
+            case events.AuditPassed(slot):
+                self._write_record(PassTime(slot, now))
+
+    def _write_record(self, record: SlotTimes | PassTime | CallTime) -> None:
+        self._file.write(msgspec.json.encode(record) + b"\n")
 
 
 class PacedParticipant(ScriptedParticipant):
@@ -95,6 +106,11 @@ class PacedParticipant(ScriptedParticipant):
 
 
 class TimingWorker(FleetWorker):
+    @cached_property
+    def _times_file(self) -> BinaryIO:
+        # Unbuffered, because several processes append whole lines to it.
+        return Path(sys.argv[2]).open("ab", buffering=0)
+
     async def execute_command(self, command: WorkerCommand) -> None:
         if command.specs and INITIAL_WEIGHTS_OPTION in sys.argv:
             recipe = self._resources.program.recipe
@@ -106,7 +122,7 @@ class TimingWorker(FleetWorker):
     def create_participant(
         self, spec: ParticipantSpec, transport: Transport
     ) -> ScriptedParticipant:
-        timer = SlotTimer(transport, Path(sys.argv[2]))
+        timer = SlotTimer(transport, self._times_file)
         return PacedParticipant(
             spec, self._resources, self._pool, timer, Random(), timer.record_event
         )

@@ -1,6 +1,7 @@
 """Creates the run directory that every machine of the benchmark starts from."""
 
 import argparse
+import math
 from pathlib import Path
 from random import Random
 
@@ -12,6 +13,8 @@ from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Equivoc
 from roundledger.harness.loadtest.plan import DUE_ROUND_FRACTION
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
+from roundledger.owner.models.preparation import MAX_STRIPE_PARAMETERS
+from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
 from roundledger.owner.settings import (
     AuditSettings,
     ClusterSettings,
@@ -30,10 +33,6 @@ from roundledger.storage.settings_files import read_settings
 from roundledger.training.codecs import create_codec
 
 COPY_COUNT = 3
-# One machine's share of 1.2 billion parameters on 16 machines. It runs three aggregators with three
-# stripes each, so that TLS has three event loops and the optimizer step has all eight cores.
-PARAMETERS_PER_GROUP = 75_000_000
-STRIPES_PER_GROUP = 3
 HOSTS_PER_AUDITOR = 40
 MIN_AUDITOR_COUNT = 2
 WINDOW_ROUNDS = 2
@@ -79,16 +78,20 @@ def read_workload(path: Path) -> Workload:
 
 
 def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
-    group_count = max(1, round(options.parameters / PARAMETERS_PER_GROUP))
-    if server_count := len(options.servers):
-        is_even = group_count < server_count and COPY_COUNT * group_count % server_count == 0
-        group_count = group_count if is_even else server_count
+    """Stripes and processes have the sizes that `init` gives a Llama, evenly over the servers."""
+    server_count = len(options.servers) or COPY_COUNT
+    process_count = math.ceil(
+        COPY_COUNT * options.parameters / (server_count * MAX_PARAMETERS_PER_PROCESS)
+    )
+    aggregator_count = server_count * process_count
+    group_count = aggregator_count // math.gcd(aggregator_count, COPY_COUNT)
+    stripes_per_group = math.ceil(options.parameters / (group_count * MAX_STRIPE_PARAMETERS))
     codec = CodecSettings(**asdict(LARGE_MODEL_CODEC))
     settings = RunSettings(
         name="real size (synthetic payloads)",
         training=TrainingSettings(
             "synthetic",
-            stripe_count=STRIPES_PER_GROUP * group_count,
+            stripe_count=options.stripes or stripes_per_group * group_count,
             program_settings={"parameter_count": options.parameters},
             update_codec=codec,
             delta_codec=codec,
@@ -104,7 +107,7 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
             machines=tuple(options.servers),
             referee_machines=(options.referee,) if options.referee else (),
             replica_count=5 if len(options.servers) >= 5 else 3,
-            aggregator_count=COPY_COUNT * group_count,
+            aggregator_count=aggregator_count,
             copy_count=COPY_COUNT,
             tls_on_loopback=True,
             beacon_length=BEACON_LENGTH,
