@@ -143,7 +143,7 @@ async def test_a_huge_number_in_the_ledger_state_sizes_no_allocation(field_name)
     state = member.store.ledger.state
     state.final_commit = replace(state.final_commit, **{field_name: 2**20})
     with pytest.raises(UnavailableError, match=str(2**20)):
-        await member._weights.reconcile_files()
+        await member.weights.reconcile_files()
         await anext(member.store.iterate_payloads(member.stripe.extract_commit(state.final_commit)))
     if field_name == "round_number":
         with pytest.raises(UnavailableError, match="exceeds head_round"):

@@ -123,7 +123,7 @@ class GroupMember:
             )
         )
 
-        self._weights = weights = WeightsBuilder(
+        self.weights = weights = WeightsBuilder(
             store, states, self._weights_store, deriver, shared.rebuild_permits
         )
         self.downloads = DownloadHandler(
@@ -155,7 +155,7 @@ class GroupMember:
             self._repairer.repair_segments,
             self.states.reconcile_snapshots,
             self._sums.reconcile_files,
-            self._weights.reconcile_files,
+            self.weights.reconcile_files,
             self._repairer.reconcile,
             self._repairer.reconcile_uncopied_rounds,
             self._final_state.reconcile,
@@ -229,7 +229,7 @@ class GroupMember:
             "result_mismatches_total": self.deriver.mismatch_count,
             "fetched_updates_total": self._restorer.fetched_count,
             "reexecuted_updates_total": self._restorer.reexecuted_count,
-            "rebuild_deltas_total": self._weights.applied_delta_count,
+            "rebuild_deltas_total": self.weights.applied_delta_count,
         }
 
     async def _notify_reporter(self) -> None:

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import SealResult
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     LogIndex,
@@ -64,6 +65,10 @@ class Deriver:
             return self._unconfirmed[0].round_number - 1
         newest = self._states.get_newest()
         return newest.round_number if newest else -1
+
+    def list_uncommitted_deltas(self) -> list[tuple[int, Digest]]:
+        """Return the round numbers and digests of the deltas that await their commits."""
+        return [(commit.round_number, commit.result.delta) for commit in self._unconfirmed]
 
     async def wait_for_commit(self, commit: StripeCommit) -> None:
         """Wait briefly for the state of `commit`, if this member has yet to compute it."""

@@ -121,6 +121,11 @@ class WeightsBuilder:
         error_type = UnavailableError if self._permits.has_hanging_rebuild() else InProgressError
         raise error_type(f"the weights of round {commit.round_number} are still being rebuilt")
 
+    async def copy_weights(self, commit: StripeCommit) -> Int32Array:
+        """Return the verified weights of `commit` in a new array, which no cache holds."""
+        async with self._permits.history, self._permits.limit_duty_cycle():
+            return await self._rebuild_weights(commit)
+
     async def reconcile_files(self) -> None:
         """Store the weights of regularly spaced final rounds, which bounds every walk."""
         store, stored = self._store, self._weights.stored_rounds
@@ -136,9 +141,7 @@ class WeightsBuilder:
         nearby_rounds = range(round_number - interval + 1, round_number + interval + 1)
         is_complete = not any(map(store.catalog.is_incomplete, nearby_rounds))
         if is_complete and store.space.has_room(store.stripe.weights_bytes, SpaceUse.OPTIONAL):
-            commit = await store.load_commit(round_number)
-            async with self._permits.history, self._permits.limit_duty_cycle():
-                values = await self._rebuild_weights(commit)
+            values = await self.copy_weights(await store.load_commit(round_number))
             await self._weights.write_file(round_number, values)
 
     def _is_needed_for_audits(self, commit: StripeCommit) -> bool:
