@@ -219,6 +219,17 @@ class Round(Struct):
         """In order of host index, like the round's contribution tree."""
         return [self.contributions[index] for index in sorted(self.contributions)]
 
+    def list_ordered_headers(self) -> list[SignedHeader]:
+        return [item.signed_header for item in self.list_ordered_contributions()]
+
+    def list_hosts_involving(self, indexes: Collection[ParticipantIndex]) -> list[ParticipantIndex]:
+        """Return the hosts of the filled slots whose host or executor is one of `indexes`."""
+        return [
+            host_index
+            for host_index, item in self.contributions.items()
+            if host_index in indexes or item.header.executor_index in indexes
+        ]
+
     def add_contribution(self, contribution: Contribution) -> None:
         self.contributions[contribution.signed_header.body.slot.host_index] = contribution
 
