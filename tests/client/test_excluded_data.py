@@ -9,6 +9,7 @@ from roundledger.client import responder
 from roundledger.client.exclusions import KnownExclusions
 from roundledger.client.host import Host
 from roundledger.client.session import Session
+from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.takedowns import (
@@ -118,7 +119,7 @@ def test_host_computes_during_the_confirmation_and_uses_only_a_confirmed_result(
 def test_wrong_list_in_a_node_s_own_ledger_is_not_used():
     session = create_session(dict.fromkeys(NAMES, EXCLUSIONS))
     known = KnownExclusions(manifest_version=2)
-    known.observe_ledger((), opened_round=5)
+    known.observe_ledger(NO_AMENDMENTS, opened_round=5)
     assert fetch_exclusions(known, session) == EXCLUSIONS
 
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol import orders
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.api import participation
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import Offence
@@ -29,7 +30,7 @@ def challenge_without_exclusion(prepare=lambda cluster: None):
     order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, orders.Order(1, action))
 
     async def fetch_empty_map(_, round_number):
-        return ChunkMap((), round_number)
+        return ChunkMap(NO_AMENDMENTS, round_number)
 
     async def run_scenario():
         cluster.start_nodes()
@@ -58,7 +59,7 @@ def test_correct_host_that_answers_every_question_is_not_convicted(monkeypatch):
 def test_referee_that_lost_its_only_exclusion_convicts_nobody():
     def drop_exclusion(cluster):
         async def fetch_empty_map(_, round_number):
-            return ChunkMap((), round_number)
+            return ChunkMap(NO_AMENDMENTS, round_number)
 
         evaluator = cluster.nodes["referee-0"]._evaluator
         evaluator.resources.exclusions.fetch_chunk_map = fetch_empty_map
@@ -94,7 +95,7 @@ def test_no_logged_proof_holds_the_text_or_its_tokens(operation_offset, has_proo
 def test_mapping_a_chunk_scans_no_ranges():
     """The referee maps every held-out chunk on its event loop, for each loss."""
     ranges = tuple(ChunkRange(5 * index, 5 * index + 1 + index % 3) for index in range(4000))
-    chunk_map = ChunkMap([Exclusion(1, ranges, 19_000)], 1)
+    chunk_map = ChunkMap(Amendments((Exclusion(1, ranges, 19_000),)), 1)
     excluded = set(list_range_indexes(ranges))
     kept = [index for index in range(19_000) if index not in excluded]
     chunk_map._ranges = None

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+from roundledger.protocol.amendments import Amendments
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.orders import (
     ExcludeData,
@@ -30,12 +31,12 @@ def build_exclusion(keyed_run, chunk_index):
     return ExcludeData((ChunkRange(chunk_index, chunk_index + 1),), training_chunk_count)
 
 
-def build_removal(keyed_run, exclusions, slots):
+def build_removal(keyed_run, exclusions, slots, training=()):
     """`slots` are those that any round has accepted."""
     recipe, ranges = keyed_run.run.manifest.recipe, merge_exclusions(exclusions)
     program, size, readers = load_program(recipe), recipe.dataset.chunk_bytes, {}
     for slot in slots:
-        if reads_chunks(program, slot, exclusions, ranges):
+        if reads_chunks(program, slot, Amendments(exclusions, training), ranges):
             readers.setdefault(slot.round_number, set()).add(slot.host_index)
     digests = (hash_chunk(keyed_run.text[i * size :][:size]) for i in list_range_indexes(ranges))
     return RemoveData(

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.owner.takedown import search as dataset_search
+from roundledger.protocol.amendments import Amendments
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks
@@ -26,12 +27,12 @@ EXCLUSIONS = [
     [(2, b"aabbccddeeffg"), (3, b"aaccccddeeffg"), (5, b"ddeeddddeeffd")],
 )
 def test_rounds_read_kept_training_chunks_instead_of_excluded_ones(round_number, expected):
-    view = ChunkMap(EXCLUSIONS, round_number).build_view(LETTERS, [range(13)])
+    view = ChunkMap(Amendments(EXCLUSIONS), round_number).build_view(LETTERS, [range(13)])
     assert view.read_range(range(13)) == expected
 
 
 def test_unaffected_ranges_use_the_dataset_itself():
-    assert ChunkMap(EXCLUSIONS, 5).build_view(LETTERS, [range(6, 12)]) is LETTERS
+    assert ChunkMap(Amendments(EXCLUSIONS), 5).build_view(LETTERS, [range(6, 12)]) is LETTERS
 
 
 def test_the_search_finds_each_copy_once_across_batches(monkeypatch):

@@ -97,7 +97,10 @@ async def _submit_challenge(
 ) -> None:
     header = signed_header.body
     result = execution.compute_result(context.run.run_id, header.slot)
-    challenge = context.sign_statement(Challenge(context.participant_index, signed_header, result))
+    training_digest = context.resources.exclusions.hash_training(header.slot.round_number)
+    challenge = context.sign_statement(
+        Challenge(context.participant_index, signed_header, result), training_digest
+    )
     context.challenge_results[header] = result
     await context.session.call_replica(SUBMIT_CHALLENGE, ChallengeRequest(challenge))
     context.emit_event(ChallengeOpened(header))

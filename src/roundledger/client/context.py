@@ -116,8 +116,9 @@ class RunResources:
             raise
 
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
-        byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
-        return await self.load_ranges(downloader, slot.round_number, byte_ranges)
+        chunk_map = await self.exclusions.fetch_chunk_map(downloader.session, slot.round_number)
+        byte_ranges = chunk_map.list_ranges(self.program, slot)
+        return await self.load_mapped_ranges(downloader, chunk_map, byte_ranges)
 
     async def load_ranges(
         self, downloader: Downloader, round_number: int, byte_ranges: list[range]

@@ -1,14 +1,14 @@
-"""What an executor knows of the exclusions. A result without one would convict its signer."""
+"""What an executor knows of the amendments. A result without one would convict its signer."""
 
 from typing import NamedTuple
 
 from roundledger.client.session import WITNESS_COUNT, Session
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, hash_training
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.takedowns import Exclusion, hash_exclusions, select_exclusions
 from roundledger.training.exclusions import ChunkMap
 
 # The name under which a node reports its own copy of the ledger.
@@ -26,31 +26,35 @@ class _Report(NamedTuple):
 class KnownExclusions:
     """Uses a list for a round only once two nodes have reported it with that round opened.
 
-    A ledger logs each exclusion before the first round that it affects. But one node may hold a
+    A ledger logs each amendment before the first round that it affects. But one node may hold a
     wrong list, and a restore from a backup can replace the list by any other.
     """
 
     def __init__(self, manifest_version: int) -> None:
         self._can_exist = manifest_version > 1
-        self._exclusions: tuple[Exclusion, ...] = ()
-        self._digest = hash_exclusions(())
-        # Increases when the exclusions of a confirmed round change, which only a restore does.
+        self.amendments = NO_AMENDMENTS
+        self._digest = NO_AMENDMENTS.compute_digest()
+        # Increases when the amendments of a confirmed round change, which only a restore does.
         self.revision = 0
         # A node has reported another list since the last confirmation.
         self.is_contradicted = False
         self._confirmed_round = 0
         self._latest_report: _Report | None = None
 
-    def observe_ledger(self, exclusions: tuple[Exclusion, ...], opened_round: int) -> None:
+    def observe_ledger(self, amendments: Amendments, opened_round: int) -> None:
         """Both arguments must describe one state of this node's own ledger."""
-        self._observe_report(_Report(_LOCAL_NAME, hash_exclusions(exclusions), opened_round))
+        self._observe_report(_Report(_LOCAL_NAME, amendments.compute_digest(), opened_round))
 
     def observe_duties(self, duties: Duties, replica_name: str) -> None:
         numbers = [duties.final_round, duties.assignment.round_number if duties.assignment else 0]
         numbers += [task.header.body.slot.round_number for task in duties.audits]
         numbers += [task.header.body.slot.round_number for task in duties.disputes]
-        digest = duties.exclusions_digest or hash_exclusions(())
+        digest = duties.exclusions_digest or NO_AMENDMENTS.compute_digest()
         self._observe_report(_Report(replica_name, digest, max(numbers)))
+
+    def hash_training(self, round_number: int) -> Digest | None:
+        """Return what a challenge of a confirmed round names."""
+        return hash_training(self.amendments.select_round(round_number).training)
 
     def forget_rounds(self) -> None:
         """Confirm every round again, because the ledger went back."""
@@ -62,16 +66,16 @@ class KnownExclusions:
 
     async def fetch_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
         if self._can_exist:
-            self.is_contradicted |= hash_exclusions(self._exclusions) != self._digest
+            self.is_contradicted |= self.amendments.compute_digest() != self._digest
             if self.is_contradicted or round_number > self._confirmed_round:
-                await self._confirm_exclusions(session, round_number)
-        return ChunkMap(self._exclusions, round_number)
+                await self._confirm_amendments(session, round_number)
+        return ChunkMap(self.amendments, round_number)
 
     async def predict_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
         """Assume that an uncontradicted list still holds. Sign only after `fetch_chunk_map`."""
         if self.is_contradicted:
             return await self.fetch_chunk_map(session, round_number)
-        return ChunkMap(self._exclusions, round_number)
+        return ChunkMap(self.amendments, round_number)
 
     def _observe_report(self, report: _Report) -> None:
         previous, self._latest_report = self._latest_report, report
@@ -83,7 +87,7 @@ class KnownExclusions:
             opened_round = min(previous.opened_round, report.opened_round)
             self._confirmed_round = max(self._confirmed_round, opened_round)
 
-    async def _confirm_exclusions(self, session: Session, round_number: int) -> None:
+    async def _confirm_amendments(self, session: Session, round_number: int) -> None:
         """Ask one replica after another until two reports agree, counting the latest one."""
         witness_count = min(WITNESS_COUNT, len(session.replica_names))
         reports: dict[str, _Report] = {}
@@ -98,11 +102,11 @@ class KnownExclusions:
                 GET_TAKEDOWNS, Read(), excluded_names=last_names
             )
             if reply.last_opened_round >= round_number:
-                digest = hash_exclusions(reply.exclusions)
+                digest = reply.amendments.compute_digest()
                 reports[name] = _Report(name, digest, reply.last_opened_round)
                 rounds = [item.opened_round for item in reports.values() if item.digest == digest]
                 if len(rounds) >= witness_count:
-                    self._adopt_exclusions(reply.exclusions, digest, min(rounds))
+                    self._adopt_amendments(reply.amendments, digest, min(rounds))
                     if (latest := self._latest_report) and latest is not report:
                         self.is_contradicted = latest.digest != digest  # It may be the newer one.
                     return
@@ -110,19 +114,16 @@ class KnownExclusions:
                 session.suspect_node(last_name)  # So that a third replica decides.
             last_names = [name]
         raise UnavailableError(
-            f"the exclusions of round {round_number} are not known yet: no {witness_count} "
+            f"the amendments of round {round_number} are not known yet: no {witness_count} "
             "replicas report the same ones"
         )
 
-    def _adopt_exclusions(
-        self, exclusions: tuple[Exclusion, ...], digest: Digest, opened_round: int
-    ) -> None:
+    def _adopt_amendments(self, amendments: Amendments, digest: Digest, opened_round: int) -> None:
         old, new = (
-            select_exclusions(items, self._confirmed_round)
-            for items in (self._exclusions, exclusions)
+            item.select_round(self._confirmed_round) for item in (self.amendments, amendments)
         )
         if old != new:
             self.revision += 1
             self._confirmed_round = 0
-        self._exclusions, self._digest, self.is_contradicted = exclusions, digest, False
+        self.amendments, self._digest, self.is_contradicted = amendments, digest, False
         self._confirmed_round = max(self._confirmed_round, opened_round)

@@ -90,7 +90,7 @@ async def _iterate_references(
             if len(tried_indexes) == max_count:
                 break
             if takedowns and reads_chunks(
-                program, header.slot, takedowns.exclusions, takedowns.removed.ranges
+                program, header.slot, takedowns.amendments, takedowns.removed.ranges
             ):
                 continue
             tried_indexes.add(header.executor_index)

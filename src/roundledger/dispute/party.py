@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from roundledger.protocol.amendments import hash_training
 from roundledger.protocol.api.disputes import (
     SUBTREE_DEPTH,
     Answer,
@@ -61,6 +62,9 @@ class Party:
     _execution: Execution | None = field(default=None, init=False)
     _step_trace: StepTrace | None = field(default=None, init=False)
 
+    def __post_init__(self) -> None:
+        self.program = self.program.amend_training(self.dataset.training)
+
     def answer_question(self, question: Question) -> Answer:
         return run_to_completion(self.compute_answer(question))
 
@@ -113,7 +117,7 @@ class Party:
     ) -> Signed[TraceClaim]:
         digests = tuple(map(trace.compute_state_digest, operation_counts))
         claim = TraceClaim(self.party_index, self.slot, trace.step_index, operation_counts, digests)
-        return self.signing_key.sign(self.run_id, claim)
+        return self.signing_key.sign(self.run_id, claim, hash_training(self.program.training))
 
 
 def _describe_variation(subject: str) -> str:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from roundledger.protocol.amendments import Training, hash_training, select_training
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -50,15 +51,23 @@ def _is_claim_consistent(program: Program, proof: FraudProof, claimed_state: Dig
 
 
 def verify_fraud_proof(
-    run_id: Digest, program: Program, proof: FraudProof, public_key: PublicKey
+    run_id: Digest,
+    program: Program,
+    proof: FraudProof,
+    public_key: PublicKey,
+    training: Training = (),
 ) -> None:
     """Raise unless `public_key` signed two consecutive states that cannot both be true.
 
     A true state has exactly one witness, and the operation maps it to the next true state. No
-    proof therefore exists against a party that signed only true claims.
+    proof therefore exists against a party that signed only true claims. `training` needs no trust,
+    because the claim's signature names the part that applies to its round.
     """
     claim, index = verify_signature(run_id, proof.claim, public_key), proof.operation_index
-    claimed_state = claim.get_state_digest(index + 1)
+    training = select_training(training, claim.slot.round_number)
+    if proof.claim.exclusions_digest != hash_training(training):
+        raise VerificationError("the claim is signed under other amendments of the training")
+    program, claimed_state = program.amend_training(training), claim.get_state_digest(index + 1)
     operation_name = program.graph.get_operation(claim.step_index, index).name
     if proof.operation_name != operation_name:
         raise VerificationError(

@@ -40,6 +40,7 @@ def _undoes_action(state: LedgerState, later: orders.Action, earlier: orders.Act
             orders.AmendAuditPolicy()
             | orders.AmendTiming()
             | orders.AmendSchedule()
+            | orders.AmendTraining()
             | orders.ReplaceBeacon()
             | orders.HandOver(),
             _,

@@ -73,6 +73,8 @@ class Challenge(Statement, frozen=True):
     """The challenger executed the slot of `header` and obtained a different result."""
 
     DOMAIN = "challenge"
+    # It names `amendments.hash_training`.
+    NAMES_EXCLUSIONS = True
 
     challenger_index: ParticipantField
     header: SignedHeader

@@ -9,7 +9,7 @@ from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
-from roundledger.protocol.encoding import Buffer, Record, Unsigned
+from roundledger.protocol.encoding import Buffer, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.final_audits import RequestFinalAudits
@@ -174,6 +174,16 @@ class RecordVariation(Record, frozen=True, tag="variation"):
     """The result of the header's slot keeps varying on the referee."""
 
     header: SignedHeader
+
+
+class StruckSelection(NamedRecord, frozen=True, kw_only=True):
+    contribution_ids: tuple[Unsigned, ...]
+
+
+class PresumeFakes(Record, frozen=True, tag="presume"):
+    """Unchecked struck contributions count as fakes, and convict nobody. From revision 2 on."""
+
+    selection: StruckSelection
 
 
 class Finalize(Record, frozen=True, tag="finalize"):

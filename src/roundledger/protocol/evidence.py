@@ -43,6 +43,8 @@ class TraceClaim(Statement, frozen=True):
     """A party's claim about the states after the first `operation_counts` operations of a step."""
 
     DOMAIN = "trace-claim"
+    # It names `amendments.hash_training`.
+    NAMES_EXCLUSIONS = True
 
     party_index: ParticipantField
     slot: Slot

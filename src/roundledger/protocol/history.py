@@ -49,6 +49,8 @@ class Finding(StrEnum):
     CORRECT = "correct"
     FALSE = "false"
     VARYING = "varying"
+    # No re-execution: the struck contribution has tainted the later bases like a fake.
+    PRESUMED_FALSE = "presumed_false"
 
 
 class StruckContribution(Record, frozen=True):
@@ -57,7 +59,7 @@ class StruckContribution(Record, frozen=True):
     header: SignedHeader
     accept_index: LogIndexField
     strike_index: LogIndexField
-    # None until the referee has checked it, which precedes its round's finality.
+    # None until the referee has settled it, which precedes its round's finality.
     finding: Finding | None
 
 

@@ -1,5 +1,6 @@
 """Orders that the owner signs, offline, to change a run in progress."""
 
+from roundledger.protocol.amendments import TrainingChange
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
@@ -74,6 +75,12 @@ class AmendSchedule(Record, frozen=True, tag="amend_schedule"):
     """Replace the schedule from the first round that has not opened yet. Version 2 only."""
 
     schedule: Schedule
+
+
+class AmendTraining(Record, frozen=True, tag="amend_training"):
+    """Becomes a `TrainingAmendment` from the first round that has not opened yet. Revision 2."""
+
+    change: TrainingChange
 
 
 class ReplaceReplicaKey(Record, frozen=True, tag="replace_replica_key"):
@@ -207,6 +214,7 @@ Action = (
     | Probation
     | InheritProbation
     | ContinueInPlace
+    | AmendTraining
 )
 
 

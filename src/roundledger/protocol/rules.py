@@ -57,6 +57,10 @@ class Rules:
     audits_final_work: bool = False
     # `seal_when_complete` does not wait for a host that cannot fill its struck slot again.
     seals_without_removed_hosts: bool = False
+    # An order can change the local steps of the rounds that have never opened.
+    amends_training: bool = False
+    # The referee can have struck work treated as fake, instead of re-executing it.
+    presumes_fakes: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -92,4 +96,6 @@ REVISION_2 = replace(
     waits_for_established_auditors=True,
     audits_final_work=True,
     seals_without_removed_hosts=True,
+    amends_training=True,
+    presumes_fakes=True,
 )

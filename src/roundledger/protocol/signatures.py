@@ -33,7 +33,7 @@ class Statement(Record, frozen=True):
     """A record that can be signed. Each subclass has its own `DOMAIN`."""
 
     DOMAIN: ClassVar[str]
-    # Whether its signature may name the exclusions of its round.
+    # Whether its signature may name the amendments of its round, such as its exclusions.
     NAMES_EXCLUSIONS: ClassVar[bool] = False
 
 

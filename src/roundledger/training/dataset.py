@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from itertools import islice
 
+from roundledger.protocol.amendments import Training
 from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.errors import VerificationError
@@ -59,6 +60,8 @@ class Dataset(ABC):
 
     spec: DatasetSpec
     removed: RemovedChunks = NO_REMOVED_CHUNKS
+    # Of the round for which this view was built. An execution on it applies them.
+    training: Training = ()
 
     @abstractmethod
     def get_chunk(self, chunk_index: int) -> DatasetChunk:

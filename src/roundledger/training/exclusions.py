@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
 
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.takedowns import (
@@ -15,7 +16,6 @@ from roundledger.protocol.takedowns import (
     contains_chunk,
     count_kept_chunks,
     merge_exclusions,
-    select_exclusions,
 )
 from roundledger.training.dataset import Dataset, DatasetChunk, list_chunk_indexes
 from roundledger.training.program import Program
@@ -24,8 +24,9 @@ from roundledger.training.program import Program
 class ChunkMap:
     """Maps the chunk indexes that one round asks for to those that it reads."""
 
-    def __init__(self, exclusions: Iterable[Exclusion], round_number: int) -> None:
-        self.exclusions = select_exclusions(exclusions, round_number)
+    def __init__(self, amendments: Amendments, round_number: int) -> None:
+        self.amendments = amendments.select_round(round_number)
+        self.exclusions = self.amendments.exclusions
         self._ranges = ranges = merge_exclusions(self.exclusions)
         chunk_count = self.exclusions[-1].training_chunk_count if self.exclusions else 0
         self._kept_count = count_kept_chunks(ranges, chunk_count)
@@ -45,21 +46,28 @@ class ChunkMap:
     def _is_excluded(self, chunk_index: int) -> bool:
         return bisect_right(self._bounds, chunk_index) % 2 == 1
 
+    def list_ranges(self, program: Program, slot: Slot) -> list[range]:
+        """Return the byte ranges that a slot of this round asks for."""
+        amended = program.amend_training(self.amendments.training)
+        return amended.get_data_ranges(slot.round_number, slot.host_index)
+
     def list_sources(self, spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
         return list(map(self.map_index, list_chunk_indexes(spec, byte_ranges)))
 
     def build_view(self, dataset: Dataset, byte_ranges: Iterable[range]) -> Dataset:
-        """Return `dataset` itself unless `byte_ranges` overlap an excluded chunk."""
+        """Return `dataset` itself unless the amendments change an execution on `byte_ranges`."""
         indexes = list_chunk_indexes(dataset.spec, byte_ranges) if self._ranges else ()
-        is_affected = any(map(self._is_excluded, indexes))
-        return MappedDataset(dataset, self) if is_affected else dataset
+        if any(map(self._is_excluded, indexes)):
+            return MappedDataset(dataset, self)
+        return AmendedDataset(dataset, self) if self.amendments.training else dataset
 
 
-class MappedDataset(Dataset):
-    """A replacement keeps its own proof, so rehashing an execution's inputs still covers it."""
+class AmendedDataset(Dataset):
+    """It carries its round's training, so that no execution can pair other steps with its data."""
 
     def __init__(self, source: Dataset, chunk_map: ChunkMap) -> None:
         self.spec = source.spec
+        self.training = chunk_map.amendments.training
         self.chunk_map = chunk_map
         self._source = source
 
@@ -67,23 +75,32 @@ class MappedDataset(Dataset):
         return self._source.get_chunk(self.chunk_map.map_index(chunk_index))
 
 
+class MappedDataset(AmendedDataset):
+    """It replaces a chunk. That keeps its own proof, so rehashing the inputs still covers it."""
+
+
+def apply_amendments(
+    program: Program, slot: Slot, dataset: Dataset, amendments: Amendments
+) -> Dataset:
+    """Return the dataset on which `slot` is executed."""
+    if amendments == NO_AMENDMENTS:
+        return dataset
+    chunk_map = ChunkMap(amendments, slot.round_number)
+    return chunk_map.build_view(dataset, chunk_map.list_ranges(program, slot))
+
+
 def apply_exclusions(
     program: Program, slot: Slot, dataset: Dataset, exclusions: Sequence[Exclusion]
 ) -> Dataset:
-    """Return the dataset on which `slot` is executed."""
-    if not exclusions:
-        return dataset
-    byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
-    return ChunkMap(exclusions, slot.round_number).build_view(dataset, byte_ranges)
+    return apply_amendments(program, slot, dataset, Amendments(tuple(exclusions)))
 
 
 def reads_chunks(
-    program: Program, slot: Slot, exclusions: Iterable[Exclusion], ranges: Sequence[ChunkRange]
+    program: Program, slot: Slot, amendments: Amendments, ranges: Sequence[ChunkRange]
 ) -> bool:
     """Return whether `slot` reads a chunk of `ranges`, directly or as a replacement."""
     if not ranges:
         return False
-    byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
-    chunk_map = ChunkMap(exclusions, slot.round_number)
-    indexes = chunk_map.list_sources(program.recipe.dataset, byte_ranges)
+    chunk_map = ChunkMap(amendments, slot.round_number)
+    indexes = chunk_map.list_sources(program.recipe.dataset, chunk_map.list_ranges(program, slot))
     return any(contains_chunk(ranges, index) for index in indexes)

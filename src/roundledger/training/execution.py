@@ -233,6 +233,7 @@ def iterate_contribution(
     program: Program, slot: Slot, weights: Weights, dataset: Dataset
 ) -> Computation[Execution]:
     """Compute the update of `slot` step by step, and then rehash `weights` and `dataset`."""
+    program = program.amend_training(dataset.training)
     interpreter = Interpreter(program, slot, weights, dataset)
     try:
         with interpreter.guard_result():

@@ -4,14 +4,16 @@ import copy
 import math
 import sys
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property, partial
-from typing import Any, ClassVar, NamedTuple, Self
+from functools import cached_property, lru_cache, partial
+from typing import Any, ClassVar, NamedTuple, Self, cast
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from roundledger.protocol.amendments import LOCAL_STEPS, Training
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -33,6 +35,8 @@ from roundledger.training.memory import allocate_array
 from roundledger.training.weights import Weights
 
 Settings = Mapping[str, int]
+# Audits and disputes still execute the rounds from before an amendment.
+MAX_AMENDED_PROGRAMS = 4
 
 
 class ProgramError(RoundledgerError):
@@ -89,6 +93,9 @@ class Program(ABC):
 
     # The result of `select_device`. It must not change any digest.
     device = "cpu"
+    # The amendments that `settings` includes, and the program of the manifest if there are any.
+    training: Training = ()
+    _unamended: "Self | None" = None
 
     def __init__(self, recipe: Recipe) -> None:
         self.recipe = recipe
@@ -168,6 +175,39 @@ class Program(ABC):
     @cached_property
     def graph(self) -> Graph:
         return Graph(self.recipe, self.build_steps())
+
+    def amend_training(self, training: Training) -> Self:
+        """Return the program of a round to which exactly the amendments `training` apply."""
+        if training == self.training:
+            return self
+        unamended = self._unamended or self
+        return cast(Self, unamended._load_amended(training, self.device) if training else unamended)
+
+    @cached_property
+    def _load_amended(self) -> Callable[[Training, str], "Program"]:
+        @lru_cache(MAX_AMENDED_PROGRAMS)
+        def load_amended(training: Training, device: str) -> Program:
+            settings = {**self.settings, LOCAL_STEPS: training[-1].change.local_steps}
+            spec = replace(self.recipe.program, settings=settings)
+            program = type(self)(replace(self.recipe, program=spec))
+            program.device, program.training, program._unamended = device, training, self
+            return program
+
+        return load_amended
+
+    def count_earlier_steps(self, round_number: int) -> int:
+        """Return the local steps of one host in all rounds before `round_number`.
+
+        A program that reads its data in sequence continues from there after an amendment.
+        """
+        local_steps = (self._unamended or self).settings[LOCAL_STEPS]
+        step_count = (round_number - 1) * local_steps
+        for item in self.training:
+            step_count += (round_number - item.first_round) * (
+                item.change.local_steps - local_steps
+            )
+            local_steps = item.change.local_steps
+        return step_count
 
     def replace_steps(self, steps: Sequence[Step]) -> Self:
         """Return a copy of this program that executes `steps`."""

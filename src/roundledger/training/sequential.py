@@ -3,14 +3,14 @@
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.checkpoints import Checkpoint, StripeResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.takedowns import Exclusion
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.dataset import Dataset
-from roundledger.training.exclusions import apply_exclusions
+from roundledger.training.exclusions import apply_amendments
 from roundledger.training.execution import Execution, execute_contribution
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
@@ -36,7 +36,7 @@ class SequentialRun:
         # The encoded delta of each stripe in the latest round.
         self.stripe_deltas: list[bytes] = []
         # Those of the ledger. Each applies from its `first_round` on.
-        self.exclusions: tuple[Exclusion, ...] = ()
+        self.amendments = NO_AMENDMENTS
         self._dataset = dataset
         self._map_function = map_function
         self._set_states(
@@ -52,7 +52,7 @@ class SequentialRun:
         slot = Slot(
             RoundNumber(self.round_count + 1), self.weights.digest, ParticipantIndex(host_index)
         )
-        dataset = apply_exclusions(self.program, slot, self._dataset, self.exclusions)
+        dataset = apply_amendments(self.program, slot, self._dataset, self.amendments)
         return execute_contribution(self.program, slot, self.weights, dataset)
 
     def advance_round(self, host_indexes: Iterable[int]) -> list[StripeResult]:

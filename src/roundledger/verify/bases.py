@@ -87,7 +87,8 @@ class TaintCheck:
         """Raise unless the round, and each commit that it retains, is free of proved fakes."""
         name = f"round {commit.round_number}"
         for item in bases.struck:
-            if item.finding is not Finding.VARYING and item.header.body not in self._findings:
+            is_tainting = item.finding in (Finding.VARYING, Finding.PRESUMED_FALSE)
+            if not is_tainting and item.header.body not in self._findings:
                 raise VerificationError(f"{name} is final with an unchecked struck contribution")
         base_digest = self._untainted.get(bases.base_commit_index or self._final_index)
         if base_digest is None or bases.base_digests - {base_digest}:

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.audits import (
     AuditPass,
     SlotResult,
@@ -29,10 +30,9 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
-from roundledger.protocol.takedowns import Exclusion
 from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.dataset import Dataset
-from roundledger.training.exclusions import apply_exclusions, reads_chunks
+from roundledger.training.exclusions import apply_amendments, reads_chunks
 from roundledger.training.execution import execute_contribution
 from roundledger.training.program import Program
 from roundledger.training.registry import build_initial_weights, load_program
@@ -60,7 +60,9 @@ class JobContext:
         """Load what the jobs need once, so that forked workers inherit it."""
         load_aggregation_kernels(self.program.recipe)
         slot = Slot(RoundNumber(1), bytes(32), ParticipantIndex(0))
-        if reexecute and not reads_chunks(self.program, slot, (), self.dataset.removed.ranges):
+        if reexecute and not reads_chunks(
+            self.program, slot, NO_AMENDMENTS, self.dataset.removed.ranges
+        ):
             weights = build_initial_weights(self.program)
             execute_contribution(
                 self.program,
@@ -147,12 +149,12 @@ class SlotJob(Struct, frozen=True, tag=True):
     stripe_digests: tuple[Digest, ...]
     # The serialized base weights, or none if the program reads none.
     stripes: tuple[memoryview, ...]
-    exclusions: tuple[Exclusion, ...]
+    amendments: Amendments
 
     def run(self, context: JobContext) -> SlotResult:
         stripes = tuple(map(deserialize_weights, self.stripes)) if self.stripes else None
         program, slot = context.program, self.slot
-        dataset = apply_exclusions(program, slot, context.dataset, self.exclusions)
+        dataset = apply_amendments(program, slot, context.dataset, self.amendments)
         execution = execute_contribution(
             program, slot, Weights(self.stripe_digests, stripes), dataset
         )
@@ -167,14 +169,14 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
     # For a pruned round: the update file of each stripe, and the offset of `items` in the round.
     output_paths: list[bytes]
     first_offset: int
-    exclusions: tuple[Exclusion, ...]
+    amendments: Amendments
 
     def run(self, context: JobContext) -> list[Mismatch]:
         weights = Weights(self.stripe_digests, tuple(map(deserialize_weights, self.stripes)))
         run_id, mismatches = context.directory.run.run_id, []
         for offset, item in enumerate(self.items, self.first_offset):
             header, slot = item.header, item.header.slot
-            dataset = apply_exclusions(context.program, slot, context.dataset, self.exclusions)
+            dataset = apply_amendments(context.program, slot, context.dataset, self.amendments)
             execution = execute_contribution(context.program, slot, weights, dataset)
             for path, payload in zip(self.output_paths, execution.stripe_payloads, strict=False):
                 with Path(os.fsdecode(path)).open("r+b") as file:

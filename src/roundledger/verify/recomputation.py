@@ -14,6 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
@@ -22,7 +23,6 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.schedule import Schedule
-from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
@@ -93,8 +93,8 @@ class Recomputation:
         self.mismatches: list[Mismatch] = []
         # Those of the round that is submitted next.
         self.amended_schedules: Sequence[Schedule] = ()
-        # An exclusion changes only later rounds, so earlier tasks may see it too.
-        self.exclusions: tuple[Exclusion, ...] = ()
+        # An amendment changes only later rounds, so earlier tasks may see it too.
+        self.exclusions = NO_AMENDMENTS
         self._directory = directory
         self._program = program
         self._window = window

@@ -16,6 +16,7 @@ from roundledger.ledger.certification import add_unaudited_counts
 from roundledger.ledger.snapshots import encode_canonical_state
 from roundledger.ledger.state import Contribution, LedgerState, create_state
 from roundledger.protocol import entries
+from roundledger.protocol.amendments import Amendments
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest, hash_object
@@ -31,7 +32,6 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import ExcludeData
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
-from roundledger.protocol.takedowns import Exclusion
 from roundledger.verify.bases import RoundBases, describe_bases
 from roundledger.verify.draws import SpanDraws
 from roundledger.verify.export_directory import ExportDirectory
@@ -84,7 +84,7 @@ class VerdictLogged(Struct, frozen=True, tag=True):
 
 class DataExcluded(Struct, frozen=True, tag=True):
     # All of the run's so far.
-    exclusions: tuple[Exclusion, ...]
+    amendments: Amendments
 
 
 class EquivocationLogged(Struct, frozen=True, tag=True):
@@ -188,7 +188,7 @@ class SpanJob(Struct, frozen=True, tag=True):
                     event, amended_schedules=tuple(state.list_schedules(state.final_round))
                 )
             case entries.ApplyOrder(order) if isinstance(order.body.action, ExcludeData):
-                yield DataExcluded(state.exclusions)
+                yield DataExcluded(Amendments(state.exclusions))
             case entries.RecordEquivocation():
                 yield EquivocationLogged()
             case entries.OpenDispute(challenge, final_slot) if final_slot:

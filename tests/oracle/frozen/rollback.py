@@ -81,7 +81,7 @@ def _strike_convicted(state: LedgerState, round_: Round) -> bool:
     return bool(host_indexes)
 
 
-def _rederive_rounds(
+def rederive_rounds(
     state: LedgerState, struck_rounds: Sequence[Round], disproved: Sequence[Contribution]
 ) -> None:
     """Roll back what summed a struck slot or rests on `disproved`, unless that has happened."""
@@ -102,7 +102,7 @@ def apply_convictions(
         state.convictions[conviction.participant_index] = conviction
         refresh_roles(state, conviction.participant_index)
     struck_rounds = [item for item in state.rounds.values() if _strike_convicted(state, item)]
-    _rederive_rounds(state, struck_rounds, disproved)
+    rederive_rounds(state, struck_rounds, disproved)
     if convictions:
         state.suspicions = [
             item
@@ -125,4 +125,4 @@ def remove_varying_slot(
         if is_filled:
             _strike_contribution(state, round_, host_index)
         _remove_hosts(round_, [host_index])
-    _rederive_rounds(state, [round_] if is_filled else [], varying)
+    rederive_rounds(state, [round_] if is_filled else [], varying)

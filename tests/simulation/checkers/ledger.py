@@ -42,7 +42,7 @@ class LedgerChecker:
             "entry %d: %.300r %s", self.state.log_index, outcome.command, outcome.rejection or ""
         )
         self._interpreter.apply_entry(encoded_entry, decision)
-        self._oracle.exclusions = self.timeline.states[-1].terms.exclusions
+        self._oracle.amendments = self.timeline.states[-1].terms.amendments
         self._compare_state()
         command = None if outcome.rejection else outcome.command
         match command:

@@ -2,6 +2,7 @@
 
 import copy
 
+from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.digests import hash_object
 from roundledger.training.dataset import WholeDataset
@@ -18,8 +19,8 @@ class Oracle:
         # By the number of the following round and the weights digest.
         self._bases = {(1, self.lineage[0].weights.digest): self.lineage[0]}
         self._results = {}
-        # Those of the model. A round's exclusions are fixed once it has opened.
-        self.exclusions = ()
+        # Those of the model. A round's amendments are fixed once it has opened.
+        self.amendments = NO_AMENDMENTS
         # What clients uploaded, true or not, by header and stripe index.
         self.uploads = {}
 
@@ -39,7 +40,7 @@ class Oracle:
     def compute_result(self, slot):
         if slot not in self._results:
             base = self._bases[slot.round_number, slot.base_digest]
-            base.exclusions = self.exclusions
+            base.amendments = self.amendments
             execution = base.execute_slot(slot.host_index)
             self._results[slot] = execution.compute_result(self._run.run_id, slot)
         return self._results[slot]

@@ -15,6 +15,7 @@ from roundledger.harness.behaviors.base import (
 )
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.ledger.transition import Outcome
+from roundledger.protocol.amendments import Training
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_PASSES,
@@ -189,14 +190,18 @@ class _FaultyAuditor(RunnerWrapper):
     def __init__(self, context: BehaviorContext, behavior: _FaultyAuditBehavior) -> None:
         super().__init__(context)
         self._behavior = behavior
-        position = behavior.step_index, behavior.operation_index
-        self._faulty_executor = ProgramRunner(
-            corrupt_operation(context.resources.program, *position), context.pool
-        )
+        self._runners: dict[Training, SlotRunner] = {}
 
     def choose_executor(self, header: Header) -> SlotRunner:
-        is_faulty = self._behavior.includes_round(header.slot.round_number)
-        return self._faulty_executor if is_faulty else self.inner
+        behavior, resources = self._behavior, self.context.resources
+        if not behavior.includes_round(round_number := header.slot.round_number):
+            return self.inner
+        training = resources.exclusions.amendments.select_round(round_number).training
+        if training not in self._runners:
+            program = resources.program.amend_training(training)
+            faulty = corrupt_operation(program, behavior.step_index, behavior.operation_index)
+            self._runners[training] = ProgramRunner(faulty, self.context.pool)
+        return self._runners[training]
 
 
 class ChallengeFalsely(_FaultyAuditBehavior, frozen=True, tag="challenge_falsely"):

@@ -33,7 +33,7 @@ class ForgeryTarget:
 
     @property
     def program(self) -> Program:
-        return self.context.resources.program
+        return self.context.resources.program.amend_training(self.dataset.training)
 
     def create_reader(self) -> Reader:
         return Reader(self.context.create_session())

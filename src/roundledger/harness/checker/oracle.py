@@ -39,7 +39,7 @@ def check_rederived_rounds(
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
     recipe, terms = timeline.run.manifest.recipe, timeline.states[-1].terms
     run = SequentialRun(recipe, export.read_dataset(), initial_states=_read_initial_states(export))
-    run.exclusions = terms.exclusions
+    run.amendments = terms.amendments
     runs: _Runs = {timeline.lineage[0]: run}
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         for final in finals[:last_round]:

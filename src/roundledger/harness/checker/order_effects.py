@@ -33,13 +33,13 @@ class OrderEffectChecker:
         terms = state.terms
         match reply:
             case Duties():
-                require_fields(Check.OWNER_ORDER, reply, exclusions_digest=terms.hash_exclusions())
+                require_fields(Check.OWNER_ORDER, reply, exclusions_digest=terms.hash_amendments())
             case ownership.Takedowns():
                 require_fields(
                     Check.OWNER_ORDER,
                     reply,
                     last_opened_round=state.last_opened_round,
-                    exclusions=terms.exclusions,
+                    amendments=terms.amendments,
                     removed=terms.removed_chunks,
                 )
             case ownership.OrdersReply() if isinstance(request, ownership.OrdersRead):
@@ -72,11 +72,11 @@ class OrderEffectChecker:
         """The servers enforce this. The transition must accept the ledgers of release 0.2.0."""
         terms = self._timeline.states[-1].terms
         for accepted in self._timeline.contributions:
-            if accepted.exclusions_digest != terms.hash_exclusions(
+            if accepted.exclusions_digest != terms.hash_amendments(
                 accepted.header.slot.round_number
             ):
                 message = (
-                    f"executor {accepted.header.executor_index} signed other exclusions than its "
+                    f"executor {accepted.header.executor_index} signed other amendments than its "
                     f"round has, and was accepted at log_index={accepted.accept_index}"
                 )
                 log.add_violation(Check.OWNER_ORDER, message)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 from msgspec import structs
 
 from roundledger.protocol import orders
+from roundledger.protocol.amendments import Amendments, Training, TrainingAmendment
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -19,7 +20,6 @@ from roundledger.protocol.takedowns import (
     NO_REMOVED_CHUNKS,
     Exclusion,
     RemovedChunks,
-    hash_exclusions,
     merge_exclusions,
 )
 
@@ -43,6 +43,7 @@ class RunTerms:
     schedules: tuple[tuple[int, Schedule], ...] = ()
     applied_orders: tuple[orders.Order, ...] = ()
     exclusions: tuple[Exclusion, ...] = ()
+    training: Training = ()
     removal: orders.RemoveData | None = None
     withdrawals: tuple[orders.Withdraw, ...] = ()
     # By the name of each referee that an order names: whether it belongs to the run.
@@ -55,10 +56,15 @@ class RunTerms:
     def has_removed_data(self, slot: Slot) -> bool:
         return self.removal is not None and self.removal.includes_slot(slot)
 
-    def hash_exclusions(self, round_number: int = sys.maxsize) -> Digest | None:
-        """Return the digest of the exclusions that apply to the round, or None if none does."""
+    @property
+    def amendments(self) -> Amendments:
+        return Amendments(self.exclusions, self.training)
+
+    def hash_amendments(self, round_number: int = sys.maxsize) -> Digest | None:
+        """Return the digest of the amendments that apply to the round, or None if none does."""
         exclusions = tuple(item for item in self.exclusions if item.first_round <= round_number)
-        return hash_exclusions(exclusions) if exclusions else None
+        training = tuple(item for item in self.training if item.first_round <= round_number)
+        return Amendments(exclusions, training).compute_named_digest()
 
     def find_inherited_probation(self, participant_index: int) -> int:
         """Only the orders before all others apply to a key that enrolls later."""
@@ -154,6 +160,9 @@ def apply_order(
         case orders.ExcludeData(ranges, training_chunk_count) if ranges:
             exclusion = Exclusion(last_opened_round + 1, ranges, training_chunk_count)
             return replace(terms, exclusions=(*terms.exclusions, exclusion))
+        case orders.AmendTraining(change) if change.local_steps:
+            amendment = TrainingAmendment(change=change, first_round=last_opened_round + 1)
+            return replace(terms, training=(*terms.training, amendment))
         case orders.RemoveData(chunks) as removal if _is_removable(terms, chunks, final_round):
             return replace(terms, removal=removal)
         case orders.Pause():

@@ -234,14 +234,14 @@ class TakedownPlanner:
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
         """Return the contributions to committed rounds, struck ones too, that read `ranges`."""
         last_round = (await self._reader.fetch_status()).head_round
-        exclusions, readers = (await self._reader.fetch_takedowns()).exclusions, []
+        amendments, readers = (await self._reader.fetch_takedowns()).amendments, []
         for round_number in range(1, last_round + 1):
             reply = await self._reader.fetch_round(round_number)
             headers = (*reply.headers, *(item.header for item in reply.struck))
             if host_indexes := {
                 header.body.slot.host_index
                 for header in headers
-                if reads_chunks(self._program, header.body.slot, exclusions, ranges)
+                if reads_chunks(self._program, header.body.slot, amendments, ranges)
             }:
                 readers.append(RoundReaders(round_number, tuple(sorted(host_indexes))))
         return readers

@@ -1,5 +1,6 @@
 """Replica endpoints for what the owner has issued: numbers, takedowns and inherited invites."""
 
+from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.encoding import Message, Record, Unsigned
@@ -33,6 +34,11 @@ class Takedowns(Reply, frozen=True):
     last_opened_round: Unsigned
     exclusions: tuple[Exclusion, ...]
     removed: RemovedChunks
+    training: Training = ()
+
+    @property
+    def amendments(self) -> Amendments:
+        return Amendments(self.exclusions, self.training)
 
 
 class InviteClaim(Statement, frozen=True):

@@ -13,11 +13,12 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
-from roundledger.protocol.takedowns import Exclusion, merge_exclusions, select_exclusions
+from roundledger.protocol.takedowns import merge_exclusions, select_exclusions
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
@@ -168,26 +169,33 @@ class Evaluator:
 
     async def reads_replacement(self, slot: Slot) -> bool:
         """Return whether this node or a replica has excluded a chunk that `slot` asks for."""
-        exclusions = (*self._get_state().exclusions, *await self._fetch_exclusions())
+        amendments = await self._fetch_amendments()
+        exclusions = (*self._get_state().exclusions, *amendments.exclusions)
         ranges = merge_exclusions(select_exclusions(exclusions, slot.round_number))
-        return reads_chunks(self.resources.program, slot, (), ranges)
+        return reads_chunks(
+            self.resources.program, slot, Amendments(training=amendments.training), ranges
+        )
 
-    async def _fetch_exclusions(self) -> tuple[Exclusion, ...]:
+    async def _fetch_amendments(self) -> Amendments:
         if not self._run.manifest.rules.allows_takedowns:
-            return ()
-        return (await Reader(self.downloader.session).fetch_takedowns()).exclusions
+            return NO_AMENDMENTS
+        return (await Reader(self.downloader.session).fetch_takedowns()).amendments
 
     async def _confirm_sources(self, slot: Slot, dataset: Dataset) -> None:
-        """All executions had this node's exclusions, so compare their effect with a replica's."""
-        chunk_map = ChunkMap(await self._fetch_exclusions(), slot.round_number)
-        byte_ranges = self.resources.program.get_data_ranges(slot.round_number, slot.host_index)
+        """All executions had this node's amendments, so compare their effect with a replica's."""
+        chunk_map = ChunkMap(await self._fetch_amendments(), slot.round_number)
+        if chunk_map.amendments.training != dataset.training:
+            raise CorruptMemoryError(f"a replica has other training for round {slot.round_number}")
+        byte_ranges = chunk_map.list_ranges(self.resources.program, slot)
         for index in list_chunk_indexes(dataset.spec, byte_ranges):
             if dataset.get_chunk(index).proof.leaf_index != chunk_map.map_index(index):
                 raise CorruptMemoryError(f"a replica has another source for dataset chunk {index}")
 
     def refresh_exclusions(self) -> None:
         state = self._get_state()
-        self.resources.exclusions.observe_ledger(state.exclusions, state.last_opened_round)
+        self.resources.exclusions.observe_ledger(
+            Amendments(state.exclusions), state.last_opened_round
+        )
 
     async def _run_trial(
         self, slot: Slot, weights: Weights, dataset: Dataset, confirmation_count: int
