@@ -14,7 +14,7 @@ class FairShare:
     """
 
     def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
+        self._capacity = self._total_capacity = capacity
         self.used = 0
         # Not a `Counter`, whose missing and deleted keys each cost a Python call.
         self._held: dict[str, int] = {}
@@ -22,6 +22,9 @@ class FairShare:
 
     def has_capacity(self, address: str) -> bool:
         return self._held.get(address, 0) < self._capacity - self.used
+
+    def divide_capacity(self, process_count: int) -> None:
+        self._capacity = math.ceil(self._total_capacity / process_count)
 
     def is_contended(self, margin: int) -> bool:
         """Return whether more is used than one address can hold, by over `margin`."""

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import re
-import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable
@@ -33,7 +32,7 @@ from roundledger.network.http_mapping import (
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
 from roundledger.network.link_scheduler import LinkScheduler
-from roundledger.network.listener import Listener
+from roundledger.network.listener import ConnectionSource, Listener
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
@@ -102,12 +101,14 @@ class HttpServer:
         self._service = service
         self._run_id_hex = run_id and run_id.hex()
         self._limits = ClientLimits(settings, link or LinkScheduler(settings.link_bytes_per_second))
-        self._listener = Listener(
+        self.listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
             settings.stall_timeout_ms,
             self._limits.evict_idle_connection,
         )
+        # This many further replies end their connections, so that they move to other processes.
+        self.surplus_connection_count = 0
         self._encoder = ReplyEncoder()
         self._credentials = CredentialVerifier(run_id, find_key) if run_id else None
         self._router: Router[_HandlerFactory] = Router()
@@ -124,37 +125,51 @@ class HttpServer:
                 if route.is_round_traffic:
                     self._round_routes.add_route(route.method, route.path, route)
 
-    def add_page(self, path: str, build_page: Callable[[], Page]) -> None:
+    def add_page(self, path: str, build_page: Callable[[], Page | Awaitable[Page]]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
-        self._router.add_route(
-            "GET", path, lambda _: lambda connection: send_page(connection, build_page())
-        )
 
-    async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
-        """Accept connections on the bound socket `listener` until cancelled."""
+        async def handle_request(connection: ClientConnection) -> None:
+            page = build_page()
+            await send_page(connection, page if isinstance(page, Page) else await page)
+
+        self._router.add_route("GET", path, lambda _: handle_request)
+
+    def divide_limits(self, process_count: int) -> None:
+        """Keep one of `process_count` parts of the node's limits. Event loop times stay whole."""
+        limits = self._limits
+        limits.link.divide_rate(process_count)
+        for share in (
+            *(self.listener.share, limits.request_share),
+            *(limits.upload_share, limits.small_body_share),
+            *(limits.round_traffic.download_share, limits.reader_traffic.download_share),
+        ):
+            share.divide_capacity(process_count)
+
+    async def serve(self, source: ConnectionSource, tls_context: ssl.SSLContext | None) -> None:
+        """Accept connections from `source` until cancelled."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._limits.run())
                 tasks.create_task(self._limits.link.run())
-                await self._listener.serve(listener, tls_context)
+                await self.listener.serve(source, tls_context)
         finally:
             for connection in list(self._limits.connections):
                 connection.abort()
 
     def replace_tls_context(self, tls_context: ssl.SSLContext) -> None:
-        self._listener.tls_context = tls_context
+        self.listener.tls_context = tls_context
 
     def count_round_requests(self) -> int:
         return self._limits.counters["round_requests"]
 
     def count_connections(self) -> int:
-        return self._listener.share.used
+        return self.listener.share.used
 
     def collect_metrics(self) -> dict[str, float]:
         limits = self._limits
         return {
             "roundledger_http_connections": self.count_connections(),
-            "roundledger_http_refused_connections_total": self._listener.refused_count,
+            "roundledger_http_refused_connections_total": self.listener.refused_count,
             "roundledger_link_bytes_per_second": limits.link.bytes_per_second,
             "roundledger_link_waiting_transfers": limits.link.count_waiting_transfers(),
             "roundledger_http_upload_bytes": limits.upload_share.used,
@@ -171,6 +186,9 @@ class HttpServer:
         limits = self._limits
         limits.counters["requests"] += 1
         caller_address.set(connection.address)
+        if self.surplus_connection_count:
+            self.surplus_connection_count -= 1
+            connection.is_reusable = False
         connection.traffic_class = self._classify_request(connection)
         is_round_traffic = connection.traffic_class is limits.round_traffic
         connection.priority = Priority.ROUND if is_round_traffic else Priority.STATUS

@@ -134,6 +134,7 @@ class LinkScheduler:
 
     def __init__(self, bytes_per_second: float | None = None) -> None:
         self._configured_rate = bytes_per_second and CONFIGURED_RATE_FRACTION * bytes_per_second
+        self._total_rate = self._configured_rate
         self._controller = RateController()
         self._queues = {priority: _PriorityQueues() for priority in Priority}
         self._free_time = 0.0
@@ -148,6 +149,9 @@ class LinkScheduler:
     @property
     def bytes_per_second(self) -> float:
         return self._configured_rate or self._controller.bytes_per_second
+
+    def divide_rate(self, process_count: int) -> None:
+        self._configured_rate = self._total_rate and self._total_rate / process_count
 
     def is_paced(self, priority: Priority) -> bool:
         """An estimated rate can be too low, so it never limits what rounds need."""

@@ -9,7 +9,7 @@ import ipaddress
 import logging
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import AsyncIterable, Callable
 
 from roundledger.network.fair_share import FairShare
 from roundledger.network.scheduler import FairScheduler
@@ -28,6 +28,9 @@ _MAX_UNSENT_BYTES = 256 * 1024
 _ACCEPT_RETRY_SECONDS = 1
 # One subscriber controls a whole IPv6 prefix of this length.
 _IPV6_PREFIX_BITS = 64
+
+# A bound socket, or the connections that another process has accepted.
+ConnectionSource = socket.socket | AsyncIterable[socket.socket]
 
 logger = logging.getLogger(__name__)
 
@@ -62,43 +65,58 @@ class Listener:
         self.refused_count = 0
         # Replacing it affects only later connections.
         self.tls_context: ssl.SSLContext | None = None
+        # Returns whether it has taken a new connection, which another process then serves.
+        self.divert_connection: Callable[[socket.socket], bool] = lambda _: False
+        self._tasks = asyncio.TaskGroup()
         self._create_protocol = create_protocol
         self._evict_connection = evict_connection
         self._timeout_seconds = handshake_timeout_ms / 1000
         self._scheduler = FairScheduler(_MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_MS_PER_ITERATION)
 
-    async def serve(self, bound_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
-        """Accept connections until cancelled, then close `bound_socket`."""
+    async def serve(self, source: ConnectionSource, tls_context: ssl.SSLContext | None) -> None:
+        """Accept connections until cancelled, then close `source` if it is a bound socket."""
         self.tls_context = tls_context
-        with bound_socket:
-            check_listener(bound_socket, is_encrypted=tls_context is not None)
-            bound_socket.setblocking(False)
-            bound_socket.listen(LISTEN_BACKLOG)
-            async with asyncio.TaskGroup() as tasks:
-                while True:
-                    await _wait_until_readable(bound_socket)
-                    try:
-                        for _ in range(_MAX_ACCEPTS_PER_ITERATION):
-                            self._accept_connection(bound_socket, self.tls_context, tasks)
-                    except (BlockingIOError, ConnectionError):
-                        continue
-                    except OSError as error:
-                        logger.warning("cannot accept connections: %s", error)
-                        await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+        async with asyncio.TaskGroup() as self._tasks:
+            if isinstance(source, socket.socket):
+                with source:
+                    await self._accept_connections(source)
+            else:
+                async for connection in source:
+                    self.adopt_connection(connection)
 
-    def _accept_connection(
-        self,
-        bound_socket: socket.socket,
-        tls_context: ssl.SSLContext | None,
-        tasks: asyncio.TaskGroup,
-    ) -> None:
-        connection, (host, *_) = bound_socket.accept()
+    def adopt_connection(self, connection: socket.socket) -> None:
+        """Serve a connection that was diverted. Call this during `serve`."""
+        try:
+            host, *_ = connection.getpeername()
+        except OSError:  # The client has reset it.
+            connection.close()
+        else:
+            self._admit_connection(connection, host)
+
+    async def _accept_connections(self, bound_socket: socket.socket) -> None:
+        check_listener(bound_socket, is_encrypted=self.tls_context is not None)
+        bound_socket.setblocking(False)
+        bound_socket.listen(LISTEN_BACKLOG)
+        while True:
+            await wait_until_readable(bound_socket)
+            try:
+                for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+                    connection, (host, *_) = bound_socket.accept()
+                    if not self.divert_connection(connection):
+                        self._admit_connection(connection, host)
+            except (BlockingIOError, ConnectionError):
+                continue
+            except OSError as error:
+                logger.warning("cannot accept connections: %s", error)
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    def _admit_connection(self, connection: socket.socket, host: str) -> None:
         address = _group_address(host)
         if not self.share.has_capacity(address):
             self._evict_connection(address)
         if self.share.try_acquire(address):
             permit = ConnectionPermit(self.share, address)
-            tasks.create_task(self._open_connection(connection, tls_context, permit))
+            self._tasks.create_task(self._open_connection(connection, self.tls_context, permit))
         else:
             self.refused_count += 1
             connection.close()
@@ -136,7 +154,7 @@ class Listener:
             raise
 
 
-async def _wait_until_readable(source: socket.socket) -> None:
+async def wait_until_readable(source: socket.socket) -> None:
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
     loop.add_reader(source, is_readable.set)
     try:
