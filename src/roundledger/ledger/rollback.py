@@ -66,11 +66,7 @@ def _remove_hosts(round_: Round, host_indexes: Collection[ParticipantIndex]) -> 
 def _strike_convicted(state: LedgerState, round_: Round) -> bool:
     """Return whether a slot was struck. A host keeps a slot that its substitute faked."""
     convictions = state.convictions
-    host_indexes = [
-        header.body.slot.host_index
-        for header in round_.list_signed_headers()
-        if header.body.slot.host_index in convictions or header.body.executor_index in convictions
-    ]
+    host_indexes = round_.list_hosts_involving(convictions)
     for host_index in host_indexes:
         _strike_contribution(state, round_, host_index)
     _remove_hosts(round_, convictions)

@@ -3,6 +3,7 @@
 import re
 import sys
 from collections.abc import Callable, Generator, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import groupby
@@ -141,9 +142,8 @@ class Interpreter:
 
     def _verify_inputs(self) -> None:
         byte_ranges = self._program.get_data_ranges(self._slot.round_number, self._slot.host_index)
-        rehash_inputs(
-            self._weights if self._graph.reads_weights else None, self._dataset, byte_ranges
-        )
+        weights = self._weights if self._graph.reads_weights else None
+        rehash_inputs(weights, self._dataset, byte_ranges, self._program.count_threads())
 
     def release_device(self) -> None:
         self._program.release_device(self.values)
@@ -191,12 +191,16 @@ class Interpreter:
         return hash_state(self._graph, step_index, completed_count, self.digests)
 
 
-def rehash_inputs(weights: Weights | None, dataset: Dataset, byte_ranges: list[range]) -> None:
+def rehash_inputs(
+    weights: Weights | None, dataset: Dataset, byte_ranges: list[range], thread_count: int = 1
+) -> None:
     """Raise `CorruptInputError` if `weights` or the chunks of `byte_ranges` changed in memory."""
     if weights:
-        for index, stripe in enumerate(weights.get_stripes()):
-            if hash_value(stripe) != weights.stripe_digests[index]:
-                raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
+        with ThreadPoolExecutor(thread_count) as pool:
+            map_stripes = pool.map if thread_count > 1 else map
+            for index, digest in enumerate(map_stripes(hash_value, weights.get_stripes())):
+                if digest != weights.stripe_digests[index]:
+                    raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
     for index in list_chunk_indexes(dataset.spec, byte_ranges):
         chunk = dataset.get_chunk(index)
         try:

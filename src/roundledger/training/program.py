@@ -124,6 +124,15 @@ class Program(ABC):
             raise ConfigurationError(f'device={name!r} is not supported: this program needs "cpu"')
         return "cpu"
 
+    @classmethod
+    def list_devices(cls, name: str, core_count: int) -> list[str]:
+        """Return every device that `name` stands for, the best first, for `core_count` cores."""
+        return [cls.select_device(name)]
+
+    def count_threads(self) -> int:
+        """Return how many threads one execution on `device` uses."""
+        return 1
+
     def fit_memory(self, execution_count: int = 1) -> MemoryNeeds:
         """Return the needs on `device`, or raise `ConfigurationError` if its own memory is short.
 
