@@ -6,6 +6,7 @@ import sys
 from collections.abc import Callable
 from enum import EnumType
 from functools import cached_property
+from types import ModuleType
 from typing import Any, Generic, ParamSpec, TypeVar
 
 import numpy as np
@@ -14,6 +15,38 @@ from numpy.typing import NDArray
 P = ParamSpec("P")
 R = TypeVar("R")
 Scalar = TypeVar("Scalar", bound=np.generic)
+
+
+class Intrinsic:
+    """A function of int64 values that kernels call. `emit` takes an LLVM builder and the values."""
+
+    def __init__(self, return_type: str, emit: Callable[..., Any]) -> None:
+        self._return_type = return_type
+        self.emit = emit
+
+    @cached_property
+    def _numba_type_(self) -> Any:
+        import numba.core.registry
+        import numba.extending
+
+        core: Any = numba.core  # Numba does not annotate these as they are called.
+
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            return self.emit(builder, *core.cgutils.unpack_tuple(builder, arguments[0]))
+
+        def type_call(context: Any, *argument_types: Any) -> Any:
+            arguments = core.types.StarArgTuple([core.types.int64] * len(argument_types))
+            return core.sigutils.normalize_signature(f"{self._return_type}()")[1](
+                arguments
+            ), generate
+
+        self._definition = numba.extending.intrinsic(type_call)  # Numba's reference is weak.
+        context = core.registry.cpu_target.typing_context
+        context.refresh()
+        return context.resolve_value_type(self._definition)
+
+    def __call__(self, *arguments: int) -> Any:
+        raise TypeError(f"only a kernel can call {self.emit.__name__}")
 
 
 class Kernel(Generic[P, R]):
@@ -35,7 +68,8 @@ class Kernel(Generic[P, R]):
         # Numba notices changes only in the kernel's own file, and names cache files after this.
         self._function.__qualname__ += f"_{self._hash_dependencies()}"
         # The NumPy error model omits zero-divisor checks, which would prevent vectorization.
-        dispatcher = numba.njit(nogil=True, error_model="numpy", **self._options)(self._function)
+        options: dict[str, Any] = {"nogil": True, "error_model": "numpy"} | self._options
+        dispatcher: Any = numba.njit(**options)(self._function)
         enable_cache(dispatcher)
         return dispatcher
 
@@ -43,12 +77,17 @@ class Kernel(Generic[P, R]):
         """Hash the modules and the global constants of this kernel and of all that it calls."""
         hasher, functions = hashlib.blake2b(digest_size=8), [self._function]
         for function in functions:
-            # The whole module, because a kernel's code object omits the intrinsics that it calls.
             hasher.update(inspect.getsource(sys.modules[function.__module__]).encode())
             for value in map(function.__globals__.get, function.__code__.co_names):
                 match value:
                     case Kernel() if value._function not in functions:
                         functions.append(value._function)
+                    case Intrinsic():
+                        hasher.update(
+                            inspect.getsource(sys.modules[value.emit.__module__]).encode()
+                        )
+                    case ModuleType() if value.__name__.startswith(f"{__package__}."):
+                        hasher.update(inspect.getsource(value).encode())
                     case np.ndarray():
                         hasher.update(value.tobytes())
                     case EnumType():
@@ -78,6 +117,11 @@ def jit_inline(function: Callable[P, R]) -> Kernel[P, R]:
     It omits the atomic reference counts of arrays, which take as long as decoding a short record.
     """
     return Kernel(function, forceinline=True, _nrt=False)
+
+
+def define_intrinsic(return_type: str) -> Callable[[Callable[..., Any]], Intrinsic]:
+    """`return_type` is the name of a Numba type."""
+    return lambda emit: Intrinsic(return_type, emit)
 
 
 def view_read_only(array: NDArray[Scalar]) -> NDArray[Scalar]:

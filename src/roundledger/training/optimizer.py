@@ -12,6 +12,7 @@ from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.schedule import compute_rate_ppm
 from roundledger.training.codecs.base import Accumulator, Int32Array
+from roundledger.training.intrinsics import prefer_wide_vectors
 from roundledger.training.jit import jit
 
 Int16Array = NDArray[np.int16]
@@ -57,7 +58,12 @@ def _unpack_magnitude(packed: int) -> float:
 
 @jit
 def _divide_rounded(numerator: float, denominator: float) -> float:
-    return float(np.floor((numerator + np.floor(denominator / 2)) / denominator))
+    """Multiply by the reciprocal, which a loop computes once.
+
+    The half keeps the product 1 / (2 * denominator) from any integer. That exceeds the error of
+    both roundings while the numerator's magnitude is below 2 ** 51.
+    """
+    return float(np.floor((numerator + (np.floor(denominator / 2) + 0.5)) * (1 / denominator)))
 
 
 @jit
@@ -75,6 +81,7 @@ def compute_steps(
 
     `rate` and `decay` are the results of `scale_rates`.
     """
+    prefer_wide_vectors()
     steps = np.empty(len(totals), np.int32)
     decay_factor = decay / (1 << (DECAY_FRACTION_BITS - RATE_FRACTION_BITS))
     second_rounds = float(min(step_number, SECOND_MOMENT_ROUNDS))
@@ -107,6 +114,7 @@ def tabulate_step_scales() -> NDArray[np.float32]:
 @jit
 def limit_steps(steps: Int32Array, weights: Int32Array) -> None:
     """Shorten, in place, each step that would move its weight beyond `WEIGHT_LIMIT`."""
+    prefer_wide_vectors()
     for index in range(len(steps)):
         lowest, highest = -WEIGHT_LIMIT - weights[index], WEIGHT_LIMIT - weights[index]
         steps[index] = min(max(steps[index], min(lowest, 0)), max(highest, 0))

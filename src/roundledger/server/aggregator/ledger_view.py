@@ -264,7 +264,7 @@ class LedgerView(LedgerFollower):
         ):
             content = RoundContent(
                 commit,
-                tuple(item.signed_header for item in round_.list_ordered_contributions()),
+                tuple(round_.list_ordered_headers()),
                 round_.base_digest,
                 round_.base.commit,
                 tuple(item.signed_header for item in round_.struck.values()),

@@ -17,6 +17,7 @@ from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.training.intrinsics import prefer_wide_vectors
 from roundledger.training.jit import jit, jit_inline, view_read_only
 
 ByteArray = NDArray[np.uint8]
@@ -161,6 +162,7 @@ def write_scale(record: ByteArray, scale: int) -> None:
 def write_magnitudes(chunk: Int32Array, magnitudes: Int32Array) -> int:
     """Write the saturated magnitude of each value, and return the largest."""
     # Narrowing casts in these kernels undo Numba's promotion to int64, which halves the lane count.
+    prefer_wide_vectors()
     peak, limit = np.int32(0), np.int32(MAX_MAGNITUDE)
     for index in range(len(chunk)):
         magnitudes[index] = abs(min(max(chunk[index], np.int32(-limit)), limit))

@@ -6,19 +6,21 @@ only on its own chunk, which keeps tile proofs small. See journal/update-selecti
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.training.codecs.base import (
     MAX_STORED_SCALE,
     ByteArray,
     Int32Array,
-    compute_isqrt,
     fit_scale,
     write_magnitudes,
     write_scale,
 )
-from roundledger.training.codecs.top_k import Layout, TopKCodec, select_largest, write_entries
-from roundledger.training.jit import jit
+from roundledger.training.codecs.largest import allocate_candidates, select_largest
+from roundledger.training.codecs.top_k import Layout, TopKCodec, write_entries
+from roundledger.training.intrinsics import prefer_wide_vectors
+from roundledger.training.jit import jit, jit_inline
 
 _MATRIX_WIDTH = 64
 # A score is a magnitude over the norm of its row or column, with this many fraction bits.
@@ -39,34 +41,46 @@ class SpreadCodec(TopKCodec):
         _encode_chunks(values, squared_cap, records, self.layout, self._is_sampled)
 
 
-@jit
-def _compute_reciprocal_norm(energy: int) -> int:
-    return (1 << (_SCORE_BITS + _RECIPROCAL_BITS)) // (compute_isqrt(energy) + 1)
+@jit_inline
+def _invert_norms(energies: NDArray[np.float64]) -> None:
+    """Replace each energy by the factor that turns a magnitude into a score."""
+    prefer_wide_vectors()
+    for index in range(_MATRIX_WIDTH):
+        norm = np.floor(np.sqrt(energies[index])) + 1
+        energies[index] = np.floor(2.0 ** (_SCORE_BITS + _RECIPROCAL_BITS) / norm) / (
+            1 << _RECIPROCAL_BITS
+        )
 
 
-@jit
-def _select_balanced(scores: Int32Array, capacity: int, indexes: Int32Array) -> int:
-    """Normalize the rows and then the columns of `scores` in place, and select the largest."""
-    matrix = scores.reshape(_MATRIX_WIDTH, _MATRIX_WIDTH)
-    column_energies = np.zeros(_MATRIX_WIDTH, np.int32)
-    for row_index in range(_MATRIX_WIDTH):
-        row, energy = matrix[row_index], 0
-        for column in range(len(row)):
-            energy += row[column] * row[column]
-        reciprocal = _compute_reciprocal_norm(energy)
-        for column in range(len(row)):
-            row[column] = row[column] * reciprocal >> _RECIPROCAL_BITS
-            column_energies[column] += row[column] * row[column]
-    reciprocals = np.empty(_MATRIX_WIDTH, np.int64)
+@jit_inline
+def _balance_scores(scores: Int32Array, factors: NDArray[np.float64]) -> None:
+    """Normalize the rows and then the columns of `scores` in place. `factors` is scratch space.
+
+    All values are integers below 2 ** 47, or those over a power of two, so float64 is exact.
+    """
+    prefer_wide_vectors()
+    for row in range(_MATRIX_WIDTH):
+        energy = np.uint64(0)
+        for column in range(_MATRIX_WIDTH):
+            magnitude = np.uint64(np.uint32(scores[row * _MATRIX_WIDTH + column]))
+            energy += magnitude * magnitude
+        factors[row] = np.int64(energy)
+    _invert_norms(factors)
+    for row in range(_MATRIX_WIDTH):
+        factor = factors[row]
+        for index in range(row * _MATRIX_WIDTH, (row + 1) * _MATRIX_WIDTH):
+            scores[np.uint64(index)] = np.int32(scores[np.uint64(index)] * factor)
     for column in range(_MATRIX_WIDTH):
-        reciprocals[column] = _compute_reciprocal_norm(column_energies[column])
-    peak = np.int32(0)
-    for row_index in range(_MATRIX_WIDTH):
-        row = matrix[row_index]
-        for column in range(len(row)):
-            row[column] = row[column] * reciprocals[column] >> _RECIPROCAL_BITS
-            peak = max(peak, row[column])
-    return select_largest(scores, int(np.int64(peak)), capacity, indexes)
+        column_energy = np.int32(0)
+        for row in range(_MATRIX_WIDTH):
+            score = scores[row * _MATRIX_WIDTH + column]
+            column_energy = np.int32(column_energy + score * score)
+        factors[column] = column_energy
+    _invert_norms(factors)
+    for row in range(_MATRIX_WIDTH):
+        for column in range(_MATRIX_WIDTH):
+            index = row * _MATRIX_WIDTH + column
+            scores[index] = np.int32(scores[index] * factors[column])
 
 
 @jit
@@ -91,9 +105,11 @@ def _select_sampled(magnitudes: Int32Array, total: int, capacity: int, indexes: 
 def _encode_chunks(
     values: Int32Array, squared_cap: int, records: ByteArray, layout: Layout, is_sampled: bool
 ) -> None:
+    prefer_wide_vectors()
     capacity, _, _, _ = layout
     indexes, codes = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
-    magnitudes = np.empty(CHUNK_PARAMETERS, np.int32)
+    magnitudes, candidates = np.empty(CHUNK_PARAMETERS, np.int32), allocate_candidates()
+    factors = np.empty(_MATRIX_WIDTH, np.float64)
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
         write_magnitudes(chunk, magnitudes)
@@ -104,7 +120,8 @@ def _encode_chunks(
         if is_sampled:
             entry_count = _select_sampled(magnitudes, total, capacity, indexes)
         else:
-            entry_count = _select_balanced(magnitudes, capacity, indexes)
+            _balance_scores(magnitudes, factors)
+            entry_count = select_largest(magnitudes, capacity, indexes, candidates)
         for entry in range(entry_count):
             codes[entry] = -1 if chunk[indexes[entry]] < 0 else 1
         # The entries share the chunk's whole magnitude. With a least-squares scale, the mean of

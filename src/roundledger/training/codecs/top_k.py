@@ -28,6 +28,7 @@ from roundledger.training.codecs.base import (
     write_magnitudes,
     write_scale,
 )
+from roundledger.training.codecs.largest import allocate_candidates, select_largest
 from roundledger.training.jit import jit, jit_inline, view_read_only
 
 # (capacity, low_bits, value_bits, fields_offset). A plain tuple keeps kernel dispatch fast.
@@ -203,51 +204,23 @@ def _read_bitmap(record: ByteArray, indexes: Int32Array, layout: Layout) -> int:
 
 
 @jit
-def _count_greater(magnitudes: Int32Array, threshold: int) -> int:
-    count, narrow_threshold = np.int32(0), np.int32(threshold)
-    for index in range(len(magnitudes)):
-        count = np.int32(count + (magnitudes[index] > narrow_threshold))
-    return int(count)
-
-
-@jit
-def select_largest(magnitudes: Int32Array, peak: int, capacity: int, indexes: Int32Array) -> int:
-    """Write the indexes of the largest nonzero magnitudes. A tie goes to the lower index."""
-    # Bisect for the lowest threshold that at most `capacity` magnitudes exceed.
-    threshold, upper_bound = 0, peak
-    while threshold < upper_bound:
-        middle = (threshold + upper_bound) // 2
-        if _count_greater(magnitudes, middle) > capacity:
-            threshold = middle + 1
-        else:
-            upper_bound = middle
-    tie_count = capacity - _count_greater(magnitudes, threshold) if threshold else 0
-    entry_count = 0
-    for index in range(len(magnitudes)):
-        if magnitudes[index] >= threshold + (tie_count == 0):
-            tie_count -= magnitudes[index] == threshold
-            indexes[entry_count] = index
-            entry_count += 1
-    return entry_count
-
-
-@jit
 def _encode_chunks(
     values: Int32Array, squared_cap: int, records: ByteArray, layout: Layout
 ) -> None:
     capacity, _, _, _ = layout
     max_code = _get_max_code(layout)
     indexes, codes = _allocate_entries(layout)
-    magnitudes = np.empty(CHUNK_PARAMETERS, np.int32)
+    magnitudes, candidates = np.empty(CHUNK_PARAMETERS, np.int32), allocate_candidates()
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
         peak = write_magnitudes(chunk, magnitudes)
-        entry_count = select_largest(magnitudes[: len(chunk)], peak, capacity, indexes)
+        magnitudes[len(chunk) :] = 0
+        entry_count = select_largest(magnitudes, capacity, indexes, candidates)
         step = (peak + max_code - 1) // max_code
         correlation, code_energy = 0, 0
         for entry in range(entry_count):
             magnitude = magnitudes[indexes[entry]]
-            code = max((magnitude + step // 2) // step, 1)
+            code = max((magnitude + step // 2) // step, 1) if max_code > 1 else 1
             codes[entry] = -code if chunk[indexes[entry]] < 0 else code
             correlation += code * magnitude
             code_energy += code * code
