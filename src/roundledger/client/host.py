@@ -239,7 +239,7 @@ class Host:
     async def _fetch_exclusions_digest(self, slot: Slot) -> Digest:
         session, exclusions = self._context.session, self._context.resources.exclusions
         chunk_map = await exclusions.fetch_chunk_map(session, slot.round_number)
-        return hash_exclusions(chunk_map.exclusions)
+        return chunk_map.amendments.compute_digest()
 
     async def _attempt_slot(self, job: _Job) -> Execution:
         context = self._context
@@ -247,8 +247,8 @@ class Host:
         context.emit_event(WeightsLoaded(job.slot))
         resources, slot = context.resources, job.slot
         chunk_map = await resources.exclusions.predict_chunk_map(context.session, slot.round_number)
-        job.exclusions_digest = hash_exclusions(chunk_map.exclusions)
-        byte_ranges = resources.program.get_data_ranges(slot.round_number, slot.host_index)
+        job.exclusions_digest = chunk_map.amendments.compute_digest()
+        byte_ranges = chunk_map.list_ranges(resources.program, slot)
         dataset = await resources.load_mapped_ranges(context.downloader, chunk_map, byte_ranges)
         execution = await context.runner.execute_slot(job.slot, weights, dataset)
         if error := execution.declared_error:
