@@ -8,6 +8,10 @@ changed no round. A header that a round accepted is in the ledger, and is always
 | The only node that received the first header is cut off, and then loses its disk | A proof consists of both signatures. No message left that node, so the first is nowhere but with its signer. Withholding the reply would not change that |
 | A key signs more than 16 headers for slots that no round holds, and then contradicts the oldest | Any one of them can be contradicted later, and a signature cannot be compressed. Keeping all lets one key fill every aggregator's disk, at any limit of rate |
 
+That claim was wrong for one kind: a header that a round accepted on a base that a rollback then abandoned. The ledger's state drops it, and the aggregators' copies
+counted against the 16. They now read such headers from the replicas' entries, between the base's commit and the last rollback of that round, when a header for the slot arrives.
+Exempting the copies from eviction was rejected: it needs a stored flag, grows with every rollback, and still fails on a new disk or one that was down during the rollback.
+
 Three other rules for the second case were considered.
 
 | Rule | Why not |

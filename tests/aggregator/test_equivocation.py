@@ -47,8 +47,37 @@ async def test_a_second_header_convicts_in_every_phase(phase):
     await expect_conviction(cluster)
 
 
+async def keep_headers(cluster):
+    await asyncio.sleep(1)
+
+
+async def evict_headers(cluster):
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+    await asyncio.sleep(1)
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+    await asyncio.sleep(1)
+
+
+async def lose_headers(cluster):
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].delete_file(FILE_NAME)
+        cluster.start_node(index)
+    await cluster.wait_until_ready()
+
+
+async def fill_limit_without_peers(cluster):
+    await evict_headers(cluster)
+    cluster.crash_node(1)
+    cluster.crash_node(2)
+    await send_future_headers(cluster, 4 * MAX_HEADERS_PER_EXECUTOR)
+
+
+@pytest.mark.parametrize(
+    "prepare", [keep_headers, evict_headers, lose_headers, fill_limit_without_peers]
+)
 @run_simulated
-async def test_a_second_header_on_an_abandoned_base_convicts():
+async def test_a_second_header_on_an_abandoned_base_convicts(prepare):
     cluster = await Cluster().start()
     await cluster.run_rounds(1)
     cluster.replica.open_round()
@@ -56,9 +85,10 @@ async def test_a_second_header_on_an_abandoned_base_convicts():
     await cluster.run_rounds(1)
     cluster.replica.convict_participant(0)
     await cluster.run_rounds(3, is_finalized=True)
+    await prepare(cluster)
     assert list(cluster.state.convictions) == [0]
     with pytest.raises(RequestError):
-        await cluster.send_upload(1, second)
+        await cluster.send_upload(0, second)
     await expect_conviction(cluster)
 
 

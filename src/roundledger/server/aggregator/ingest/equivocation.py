@@ -1,6 +1,6 @@
 """Finds equivocation: two different headers that one executor signed for one slot.
 
-The ledger holds the accepted and the struck headers. The detector keeps all others, durably, and
+The ledger holds every header that it has accepted. The detector keeps all others, durably, and
 compares each with the ledger. It also forwards each to a majority of stripe 0's group. Two
 majorities overlap, so two headers meet even if they went to different nodes and neither was ever
 accepted.
@@ -27,6 +27,7 @@ from roundledger.protocol.entries import Accept, RecordEquivocation, SuspectEqui
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
+from roundledger.server.aggregator.ingest.abandoned_headers import AbandonedHeaders
 from roundledger.server.aggregator.ledger_view import LedgerView, RoundContent
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.settings import AggregatorSettings
@@ -56,6 +57,7 @@ class EquivocationDetector:
         self._retry_interval_ms = settings.retry_interval_ms
         self._group = PeerGroup(context, 0, settings.peer_timeout_ms)
         self._log = HeaderLog(context.disk, FILE_NAME, self._list_kept_headers)
+        self._abandoned = AbandonedHeaders(ledger)
         self._changes = ChangeSignal()
         # By executor index, oldest first.
         self._headers: dict[int, dict[Slot, SignedHeader]] = {}
@@ -115,6 +117,7 @@ class EquivocationDetector:
             # The ledger's own headers bound the number of those that conflict with one.
             with suppress(*RECOVERABLE_ERRORS):
                 held = await self._fetch_ledger_headers(header.body)
+                held += await self._fetch_abandoned_headers(header.body)
                 if any(item.body != header.body for item in held):
                     self.add_headers([header])
         with suppress(UnavailableError):
@@ -259,6 +262,10 @@ class EquivocationDetector:
         key = slot, header.executor_index
         return [item for item in held if (item.body.slot, item.body.executor_index) == key]
 
+    async def _fetch_abandoned_headers(self, header: Header) -> list[SignedHeader]:
+        logged = await self._abandoned.fetch_headers(header.slot)
+        return [item for item in logged if item.body.executor_index == header.executor_index]
+
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
         """Search by value, because a wrong value also changes a header's keys."""
         self._unsettled = {
@@ -317,6 +324,8 @@ class EquivocationDetector:
             self._headers.get(header.executor_index, {}).pop(slot, None)
             return False
         self._compare_with_state(header)
+        for item in await self._fetch_abandoned_headers(header):
+            self._compare_header(item)
         if slot.round_number <= self._ledger.state.final_round:
             content = await self._ledger.fetch_round(slot.round_number)
             held = _list_host_headers(content, slot)
