@@ -34,10 +34,14 @@ class StripeUpload(Message, frozen=True):
     wait_ms: Unsigned = 0
     # A retry with an empty `payload`. The answer is not_found if this aggregator needs the bytes.
     omits_payload: bool = False
+    # With `omits_payload`: how long the request may wait for its turn before the answer `queued`.
+    queue_wait_ms: Unsigned = 0
 
 
 class UploadReply(Reply, frozen=True):
     status: ContributionStatus
+    # The links of the group are full, so send `omits_payload` first and wait for a turn.
+    is_congested: bool = False
 
 
 class RangeRead(Message, frozen=True, kw_only=True):
