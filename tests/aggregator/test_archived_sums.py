@@ -1,16 +1,22 @@
 """With `archive_sums`, the archive gets a round's compact sum and never its updates."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.server.aggregator.repair import archive_checks, archiver, compaction, early_sums
+from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
+from roundledger.server.aggregator.store import archived_rounds
+from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.training.sum_coding import MAGIC
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_pruned_sums import check_pruned_round, run_verified_rounds
 from tests.ledger.script import POLICY
+from tests.simulation.loop import wait_until
 
 HOST_COUNT, PARAMETER_COUNT, RETENTION_ROUNDS = 8, 8192, 2
 ROUND_SECONDS = 5
@@ -40,9 +46,10 @@ def list_uploaded_rounds(cluster, block_name):
 async def test_updates_are_served_until_retention_and_only_their_sum_is_uploaded():
     cluster = await start_cluster()
     await run_paced_rounds(cluster, 6)
-    assert list_uploaded_rounds(cluster, "sum-000000") == [1, 2, 3, 4]
+    assert list_uploaded_rounds(cluster, "sum-000000") == [1, 2, 3, 4, 5, 6]
+    assert list_uploaded_rounds(cluster, "index") == [1, 2, 3, 4]
     assert not list_uploaded_rounds(cluster, "000000")
-    sums = [data for key, data in cluster.archive.objects.items() if "/sum-" in key]
+    sums = [data for key, data in cluster.archive.objects.items() if "/sum-0" in key]
     assert all(data.startswith(MAGIC) for data in sums)
     for round_number in 5, 6:
         await cluster.check_updates(0, round_number)
@@ -57,7 +64,7 @@ async def test_a_restart_does_not_upload_the_waiting_updates():
     cluster.restart_nodes()
     await cluster.wait_until_ready()
     await run_paced_rounds(cluster, 2)
-    assert list_uploaded_rounds(cluster, "sum-000000") == [1, 2]
+    assert list_uploaded_rounds(cluster, "index") == [1, 2]
     assert not list_uploaded_rounds(cluster, "000000")
 
 
@@ -102,12 +109,84 @@ async def test_a_lost_group_rebuilds_missed_fakes_from_the_archived_sums():
     await run_paced_rounds(cluster, 1)
 
 
+async def miss_uploader(cluster):
+    cluster.crash_node(1)
+    await run_paced_rounds(cluster, 1)
+    cluster.start_node(1)
+    cluster.isolate_node(1)
+    await asyncio.sleep(TAKEOVER_DELAY_MS / 1000)
+    cluster.network.heal()
+
+
+async def restart_before_upload(cluster):
+    with cluster.archive.fail_requests(cluster.loop.random):
+        await run_paced_rounds(cluster, 1)
+        cluster.restart_nodes()
+    await asyncio.sleep(ROUND_SECONDS)
+
+
+async def lose_unsynced_objects(cluster):
+    await run_verified_rounds(cluster, 1)
+    await wait_until(lambda: list_uploaded_rounds(cluster, "sum-index"))
+    cluster.archive.objects.clear()
+    await asyncio.sleep(2 * ROUND_SECONDS)
+
+
+@pytest.mark.parametrize(
+    "finalize_round",
+    [
+        partial(run_paced_rounds, round_count=1),
+        miss_uploader,
+        restart_before_upload,
+        lose_unsynced_objects,
+    ],
+)
+@run_simulated
+async def test_a_lost_group_rebuilds_a_round_that_awaits_retention(finalize_round):
+    cluster = await start_cluster(retention_rounds=100)
+    requested = refuse_reexecutions(cluster, {0, 1})
+    await finalize_round(cluster)
+    assert not list_uploaded_rounds(cluster, "index")
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await cluster.wait_until_ready()
+    await run_paced_rounds(cluster, 1)
+    await check_pruned_round(cluster, 1)
+    assert not requested
+
+
+@run_simulated
+async def test_a_restore_reads_a_round_that_awaits_retention():
+    cluster = await start_cluster(retention_rounds=100)
+    await run_paced_rounds(cluster, 3)
+    archive = RecoveryArchive(cluster.archive, cluster.keyed_run.run)
+    certificate, *_ = await archive.list_certificates()
+    assert certificate.finalization.round_number == 3
+    state = await archive.rebuild_stripe(certificate.finalization, 0)
+    assert state.weights_digest == cluster.expected_states[3][0].weights_digest
+
+
+@run_simulated
+async def test_a_lost_block_does_not_replace_the_kept_updates_by_their_sum(monkeypatch):
+    for module in archive_checks, archived_rounds, archiver, compaction, early_sums:
+        monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", 2 * PARAMETER_COUNT)
+    cluster = await start_cluster()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(ROUND_SECONDS)
+    await run_paced_rounds(cluster, 3)
+    await wait_until(lambda: not cluster.list_files(0, "0000000001.uploads"))
+    assert 1 in list_uploaded_rounds(cluster, "sum-index")
+    (key,) = [key for key in cluster.archive.objects if key.endswith("0000000001/000001")]
+    del cluster.archive.objects[key]
+    await asyncio.sleep(120)
+    await cluster.check_updates(0, 1)
+
+
 @run_simulated
 async def test_the_second_bucket_has_a_round_that_awaits_retention():
     cluster = await start_cluster(backup_bucket=create_archive())
     refuse_reexecutions(cluster, {0, 1})
     await run_paced_rounds(cluster, 1)
-    assert not list_uploaded_rounds(cluster, "index")
+    cluster.archive.objects.clear()
     cluster.restart_nodes(wiped_indexes=cluster.indexes)
     await asyncio.sleep(60)
     await run_paced_rounds(cluster, 1)

@@ -54,7 +54,8 @@ def test_a_large_run_with_an_archive_needs_a_second_copy(tmp_path, monkeypatch):
         (PARAMETER_COUNT, {"retention_rounds": 3}, (True, 3)),
         (PARAMETER_COUNT, {"archive_sums": False}, (False, None)),
         (PARAMETER_COUNT, {"audit_rate": 0.5}, (None, None)),
-        (PARAMETER_COUNT, {"backup_archive": None, "is_archive_replicated": True}, (None, None)),
+        (PARAMETER_COUNT, {"backup_archive": None, "is_archive_replicated": True}, (True, 7)),
+        (PARAMETER_COUNT, {"archive": None, "backup_archive": None}, (None, None)),
         (PARAMETER_COUNT + 1, {}, (None, None)),
     ],
 )

@@ -16,13 +16,10 @@ UPDATE_SERVING_SECONDS = 600
 
 
 def choose_archive_content(settings: RunSettings, recipe: Recipe) -> RunSettings:
-    """A large, fully audited run archives sums, unless its owner has set `archive_sums`.
-
-    That needs `backup_archive`, the only bucket that then has a round before its retention.
-    """
+    """A large, fully audited run archives sums, unless its owner has set `archive_sums`."""
     aggregator = settings.nodes.aggregator
     is_large = recipe.parameter_count >= LARGE_RUN_PARAMETER_COUNT
-    is_undecided = aggregator.backup_archive is not None and aggregator.archive_sums is None
+    is_undecided = aggregator.archive is not None and aggregator.archive_sums is None
     if not (is_large and is_undecided and settings.audits.audit_rate == 1):
         return settings
     round_count = math.ceil(UPDATE_SERVING_SECONDS / settings.rounds.round_seconds)

@@ -61,10 +61,9 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # nearly all growth of storage, but their replay then takes a re-execution, so it is off by
     # default. Set it if storage costs more than that. See journal/aggregator-retention.md.
     retention_rounds: Positive | None = None
-    # Uploads a round only after retention, so that the archive gets its sum and never its updates.
-    # `init` sets this and `retention_rounds` for a large, fully audited run with `backup_archive`.
-    # Without one it is off: no bucket would have a round before retention.
-    # See journal/compact-sums.md.
+    # Uploads a round's sum at finality, and its updates only if retention keeps them.
+    # `init` sets this and `retention_rounds` for a large, fully audited run with an archive. Other
+    # runs keep their updates, so that anyone can check any sum. See journal/compact-sums.md.
     archive_sums: bool | None = None
 
     def __post_init__(self) -> None:

@@ -191,7 +191,6 @@ async def back_up_stored_sum(
                     del stored
                     await store.backups.write_backup(commit, read_range)
     finally:
-        # With `archive_sums`, nothing else leaves the group before retention.
         _request_second_copy(store, peers, round_number)
         store.catalog.finish_task(round_number, RoundTask.BACK_UP_SUM)
         store.changes.notify()

@@ -294,8 +294,13 @@ class FinalRoundRepairer:
             if store.archive and failure and isinstance(failure.error, LostUpdatesError):
                 await require_updates(store, peers, commit, failure.error.update_indexes)
             extents = await write_compacted(store, peers, commit, temporary_name)
-        except LostUpdatesError:
-            if not is_pruned and (stripe_sum := await find_sum(store, peers, commit)):
+        except LostUpdatesError as error:
+            # Adopting the sum would delete the remaining updates, which retention may keep.
+            is_partial = len(error.update_indexes) < commit.update_count
+            needs_index = is_partial and bool(store.stripe.settings.archive_sums)
+            if not is_pruned and (
+                stripe_sum := await find_sum(store, peers, commit, needs_index=needs_index)
+            ):
                 return await write_sum(store, commit, stripe_sum)
             raise
         name = store.history.format_name(commit.round_number, Location.COMPACTED)

@@ -212,7 +212,7 @@ class LostRoundRepairer:
         store, archive, number = self._store, self._store.archive, commit.round_number
         if archive is None:
             return headers
-        index, digest = await archive.find_index(number), commit.result.delta
+        index, digest = await archive.find_any_index(number), commit.result.delta
         if index and (index.commit != commit or index.location not in ARCHIVED_LOCATIONS):
             return headers
         if store.rounds.holds(number, digest) or await archive.find_delta(number, digest):

@@ -21,6 +21,7 @@ from roundledger.server.aggregator.repair.backup_uploads import BackupUploader
 from roundledger.server.aggregator.repair.backups import check_backup, replace_backup
 from roundledger.server.aggregator.repair.disk_checks import DiskChecks
 from roundledger.server.aggregator.repair.early_copies import EarlyCopier
+from roundledger.server.aggregator.repair.early_sums import EarlySumCopier
 from roundledger.server.aggregator.repair.eviction import BackupEvictor
 from roundledger.server.aggregator.repair.final_rounds import FinalRoundRepairer
 from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
@@ -129,6 +130,8 @@ class Maintenance:
             store, archive, parts.states, peers, pacer, parts.guard, parts.context.problems
         )
         self._repairs += archiver.repairs
+        if store.stripe.settings.archive_sums:
+            self._repairs.append(EarlySumCopier(store, archive, peers, pacer).repair)
         self._loops += archiver.age_copies, EarlyCopier(store, archive, peers, pacer).run
         checks = ArchiveChecks(store, archive, parts.context.random)
         self._media.append(Medium(round_checks=[checks.check_round]))

@@ -28,8 +28,13 @@ from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import encode_sum, is_compact
 
 
-async def find_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> StripeSum | None:
-    """Return the sum from any copy, or None if neither the archive nor a reachable one has it."""
+async def find_sum(
+    store: StripeStore, peers: PeerGroup, commit: StripeCommit, *, needs_index: bool = False
+) -> StripeSum | None:
+    """Return the sum from any copy, or None if neither the archive nor a reachable one has it.
+
+    With `needs_index`, only a pruned round's sum counts, and not one that was copied at finality.
+    """
 
     async def download_sum(name: str) -> StripeSum:
         number, digest = commit.round_number, commit.result.aggregate
@@ -55,7 +60,7 @@ async def find_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -
     if outage:
         raise outage
     archived = await store.find_archived_index(commit, Location.ARCHIVED_SUM)
-    if store.archive and not (archived or index):
+    if store.archive and not (archived or index or needs_index):
         with suppress(UnavailableError):
             archived = await store.archive.infer_sum_index(commit)
     if archived and archived != index:

@@ -37,6 +37,8 @@ from roundledger.training.aggregation import StripeSum
 # A round's updates are archived as objects of this size. Part of the stored format.
 ARCHIVE_BLOCK_BYTES = 4 * MEBIBYTE
 INDEX_OBJECT_NAME = "index"
+# The index of a sum that was copied at finality, while the members still hold the updates.
+EARLY_INDEX_OBJECT_NAME = "sum-index"
 MAX_INDEX_BYTES = 16 * MEBIBYTE
 # A client reads one archive object in several ranges.
 MAX_CACHED_BLOCK_COUNT = 2
@@ -54,12 +56,14 @@ def format_struck_name(update_digest: Digest) -> str:
     return f"struck-{update_digest.hex()}"
 
 
-def build_result_objects(index: FinalIndex, result: RoundResult) -> dict[str, bytes]:
+def build_result_objects(
+    index: FinalIndex, result: RoundResult, index_name: str = INDEX_OBJECT_NAME
+) -> dict[str, bytes]:
     """Return the archive's copy of a result file, by object name and in order of upload."""
     return {
         **{format_delta_name(digest): delta for digest, delta in result.deltas.items()},
         **{format_struck_name(digest): record for digest, record in result.struck.items()},
-        INDEX_OBJECT_NAME: encode_checked(index),
+        index_name: encode_checked(index),
     }
 
 
@@ -87,10 +91,17 @@ class ArchivedRounds:
     def clear_cache(self) -> None:
         self._blocks = LruCache(MAX_CACHED_BLOCK_COUNT)
 
-    async def find_index(self, round_number: int) -> FinalIndex | None:
+    async def find_index(
+        self, round_number: int, object_name: str = INDEX_OBJECT_NAME
+    ) -> FinalIndex | None:
         """Return None unless the archive has an intact index of the round."""
-        key = self.format_key(round_number, INDEX_OBJECT_NAME)
+        key = self.format_key(round_number, object_name)
         return decode_checked(await self.client.read_object(key, MAX_INDEX_BYTES), FinalIndex)
+
+    async def find_any_index(self, round_number: int) -> FinalIndex | None:
+        """Like `find_index`, but also for a round that awaits retention."""
+        index = await self.find_index(round_number)
+        return index or await self.find_index(round_number, EARLY_INDEX_OBJECT_NAME)
 
     async def infer_index(self, commit: StripeCommit) -> FinalIndex | None:
         """Replace a lost index by the blocks' own digests. Only the sum verifies those blocks."""

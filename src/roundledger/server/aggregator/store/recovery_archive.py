@@ -252,7 +252,7 @@ async def _list_indexes(
     """The latest round comes first, because it is the most likely to be missing."""
     indexes = []
     for number in range(last_round, base_round, -1):
-        index = await rounds.find_index(number)
+        index = await rounds.find_any_index(number)
         if index is None or index.location not in ARCHIVED_LOCATIONS:
             raise NotFoundError(f"the archive lacks {rounds.format_key(number, '')}")
         indexes.append(index)
