@@ -95,7 +95,8 @@ def judge_upload(state: LedgerState, signed_header: SignedHeader) -> Admission:
         return Admission.OTHER_EXCLUSIONS
     if admission is Admission.ADMISSIBLE and header.executor_index in state.audits.pardons:
         records = state.rounds[header.slot.round_number].list_records(header.slot.host_index)
-        if any(item.header == header and item.finding is Finding.FALSE for item in records):
+        fakes = (i for i in records if i.finding in (Finding.FALSE, Finding.PRESUMED_FALSE))
+        if any(item.header == header for item in fakes):
             return Admission.DISPROVED
         if is_replayable(state, header):
             return Admission.UNCHECKED

@@ -5,6 +5,7 @@ from typing import cast
 
 from msgspec.structs import asdict, replace
 
+from roundledger.ledger.amendments import build_training_amendment, check_training_change
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.final_audits import discard_settled_audits
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
@@ -27,6 +28,7 @@ from roundledger.protocol.orders import (
     AmendAuditPolicy,
     AmendSchedule,
     AmendTiming,
+    AmendTraining,
     EndRun,
     ExcludeData,
     HandOver,
@@ -114,6 +116,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
     if isinstance(action, AmendTiming) and not state.rules.allows_amendments:
         raise RejectedCommandError("the timing of a version 1 run is fixed; start a successor run")
+    if isinstance(action, AmendTraining):
+        check_training_change(state, action)
     if isinstance(action, ExcludeData):
         check_exclusion(state, action)
     if isinstance(action, RemoveData):
@@ -169,6 +173,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.amended_policy = replace(cast(PolicyV2, state.policy), **asdict(timing))
         case ExcludeData() as exclusion:
             state.exclusions += (build_exclusion(state, exclusion),)
+        case AmendTraining() as amendment:
+            state.training_amendments += (build_training_amendment(state, amendment),)
         case RemoveData() as removal:
             # An export must reach this entry, which justifies the chunks that it lacks.
             state.removal, state.certificate_link = removal, state.link

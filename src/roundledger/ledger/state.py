@@ -20,6 +20,7 @@ from roundledger.ledger.audits.state import (
     create_audit_state,
 )
 from roundledger.ledger.related_runs.state import RelatedRuns, create_related_runs
+from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -315,6 +316,7 @@ class LedgerState(Struct):
     amended_schedules: list[Schedule] = field(default_factory=list)
     schedule_first_rounds: list[int] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
+    training_amendments: Training = ()
     removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)
@@ -359,6 +361,10 @@ class LedgerState(Struct):
     @property
     def policy(self) -> Policy:
         return self.amended_policy or self.manifest.policy
+
+    @property
+    def amendments(self) -> Amendments:
+        return Amendments(self.exclusions, self.training_amendments)
 
     @property
     def removed_chunks(self) -> RemovedChunks:

@@ -11,6 +11,7 @@ from roundledger.ledger import disputes, participants, rounds, suspicions, varia
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.order_effects import find_handover
+from roundledger.ledger.presumptions import presume_fakes
 from roundledger.ledger.related_runs.commands import apply_related_command, convict_enrolled_keys
 from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.revisions import activate_revision
@@ -91,6 +92,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.record_equivocation(state, proof)
         case entries.SuspectEquivocation(proof):
             suspicions.record_suspicion(state, proof)
+        case entries.PresumeFakes():
+            presume_fakes(state, command)
         case entries.RecordVariation(header):
             variations.record_variation(state, header.body.slot)
         case _:

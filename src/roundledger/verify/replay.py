@@ -410,7 +410,10 @@ class _Replay:
 
     def _check_verdict(self, log_index: int, verdict: Verdict, party_keys: list[PublicKey]) -> None:
         for proof, key in zip(verdict.fraud_proofs, party_keys, strict=True):
-            check = partial(verify_fraud_proof, self._run.run_id, self._program, proof, key)
+            training = self.recomputation.exclusions.training
+            check = partial(
+                verify_fraud_proof, self._run.run_id, self._program, proof, key, training
+            )
             self._window.submit_task(_run_entry_check, log_index, check)
             self.counts["fraud_proofs"] += 1
         if verdict.reexecution:

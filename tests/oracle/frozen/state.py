@@ -11,6 +11,7 @@ from itertools import takewhile
 import msgspec
 from msgspec import Struct, field
 
+from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -316,6 +317,7 @@ class LedgerState(Struct):
     amended_schedules: list[Schedule] = field(default_factory=list)
     schedule_first_rounds: list[int] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
+    training_amendments: Training = ()
     removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)
@@ -360,6 +362,10 @@ class LedgerState(Struct):
     @property
     def policy(self) -> Policy:
         return self.amended_policy or self.manifest.policy
+
+    @property
+    def amendments(self) -> Amendments:
+        return Amendments(self.exclusions, self.training_amendments)
 
     @property
     def removed_chunks(self) -> RemovedChunks:

@@ -8,9 +8,7 @@ from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
     Exclusion,
     count_kept_chunks,
-    hash_exclusions,
     merge_exclusions,
-    select_exclusions,
 )
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
@@ -92,12 +90,12 @@ def _build_referee_error(round_number: int) -> RejectedCommandError:
 
 
 def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> bool:
-    """Return whether the signature names what its round excludes. It is no rule of the transition.
+    """Return whether the signature names its round's amendments. It is no rule of the transition.
 
     The answer can change only until the round opens.
     """
-    exclusions = select_exclusions(state.exclusions, signed_header.body.slot.round_number)
-    return signed_header.exclusions_digest == (hash_exclusions(exclusions) if exclusions else None)
+    amendments = state.amendments.select_round(signed_header.body.slot.round_number)
+    return signed_header.exclusions_digest == amendments.compute_named_digest()
 
 
 def has_removed_data(state: LedgerState, slot: Slot) -> bool:

@@ -15,6 +15,7 @@ from roundledger.protocol.identifiers import LogIndex
 from tests.oracle.frozen import disputes, participants, rounds, suspicions, variations
 from tests.oracle.frozen.audits.commands import apply_audit_command
 from tests.oracle.frozen.losses import record_late_loss
+from tests.oracle.frozen.presumptions import presume_fakes
 from tests.oracle.frozen.related_runs.commands import apply_related_command, convict_enrolled_keys
 from tests.oracle.frozen.retirement import check_not_retired
 from tests.oracle.frozen.revisions import activate_revision
@@ -91,6 +92,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.record_equivocation(state, proof)
         case entries.SuspectEquivocation(proof):
             suspicions.record_suspicion(state, proof)
+        case entries.PresumeFakes():
+            presume_fakes(state, command)
         case entries.RecordVariation(header):
             variations.record_variation(state, header.body.slot)
         case _:

@@ -11,6 +11,7 @@ from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -38,7 +39,7 @@ def _find_late_target(state: LedgerState, audit_pass: AuditPass) -> Contribution
         for item in round_.list_records(withdrawn.host_index):
             if (
                 item.contribution_id == key
-                and item.finding is None
+                and item.finding in (None, Finding.PRESUMED_FALSE)
                 and audit_pass.header_digest == hash_header(state.run_id, item.header)
                 and not is_round_pardoned(state, index, round_.round_number)
             ):
