@@ -22,6 +22,7 @@ from roundledger.protocol.takedowns import ChunkRange
 from roundledger.server.config import NodeDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
 from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoint_source import read_source, write_source
 from roundledger.verify.proof_files import read_proof_file, write_proof_file
 from tests.audits.test_revision import build_final_slot, build_finalization
 from tests.ledger.test_related_runs import AUDITOR, RunScript
@@ -125,15 +126,41 @@ def test_export_supplies_the_later_rounds_participants_and_takedowns(lost):
     assert manifest.initial_checkpoint == load_checkpoint(lost.checkpoint, None).checkpoint
     assert [item.reason for item in closing.withdrawals] == ["bad rate"]
     assert read_inherited_indexes(lost.new) == [1, 2]
-    assert DOCUMENT.encode() not in (lost.new / "nodes/aggregator-0/dataset.txt").read_bytes()
+    assert not has_document(lost.new)
 
 
 def test_checkpoint_supplies_its_weights_and_the_schedule_continues(lost):
-    result = run_command("restore", lost.backup, lost.new, "--from", lost.checkpoint)
-    assert "1 exclusion orders that no ledger has. The new run starts paused" in result.stderr
+    run_json("restore", lost.backup, lost.new, "--from", lost.checkpoint)
     manifest, fetched = Owner(lost.new).run.manifest, load_checkpoint(lost.checkpoint, None)
     assert manifest.initial_checkpoint.stripe_weights == fetched.checkpoint.stripe_weights
     assert manifest.parent.round_number == manifest.initial_step_count == lost.last_round
+
+
+def has_document(path):
+    return DOCUMENT.encode() in (path / "nodes/aggregator-0/dataset.txt").read_bytes()
+
+
+def test_exclusion_that_only_a_checkpoint_shows_is_erased(lost):
+    run_json("restore", lost.backup, lost.new, "--from", lost.checkpoint)
+    assert not has_document(lost.new)
+
+
+def test_exclusion_that_a_checkpoint_only_counts_refuses_the_restore(lost):
+    write_source(lost.checkpoint, replace(read_source(lost.checkpoint), exclusion_orders=()))
+    arguments = "restore", lost.backup, lost.new, "--from", lost.checkpoint
+    assert "counts 1 exclusion orders that no source holds" in run_command(*arguments).stderr
+    assert not (lost.new / "manifest.bin").exists()
+    run_json("data", "exclude", lost.backup, "--bytes", "9000-9099", "--output", lost.root / "x")
+    assert "starts paused" in run_command(*arguments, "--skip-exclusions").stderr
+    assert not has_document(lost.new)
+
+
+def test_exclusion_in_a_checkpoint_needs_the_signature_of_the_owner(lost):
+    (order,) = (source := read_source(lost.checkpoint)).exclusion_orders
+    action = replace(order.body.action, ranges=(ChunkRange(0, 3),))
+    forged = replace(order, body=replace(order.body, action=action))
+    write_source(lost.checkpoint, replace(source, exclusion_orders=(forged,)))
+    assert "signature" in run_failing("restore", lost.backup, lost.new, "--from", lost.checkpoint)
 
 
 def test_certified_rounds_are_given_up_only_on_request(lost):
@@ -158,7 +185,7 @@ def test_open_challenge_of_a_final_round_needs_the_round_option():
 
 def test_successor_refuses_lost_orders_and_keeps_the_exclusions_of_owner_directory(lost):
     run_json("restore", lost.run, lost.new, "--from", lost.backup)
-    assert DOCUMENT.encode() not in (lost.new / "nodes/aggregator-0/dataset.txt").read_bytes()
+    assert not has_document(lost.new)
     with start_cluster(lost.new):
         assert "signature is not valid" in run_failing("submit", lost.new, lost.root / "lost.order")
         with start_volunteer(lost.new, "fourth"):

@@ -2,13 +2,17 @@
 
 from contextlib import ExitStack
 
+from roundledger.ledger.retirement import UNSETTLED_REASON
+from roundledger.owner import retirement
 from roundledger.owner.signing import Owner
 from roundledger.protocol.closing import ClosingReason, verify_closing
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file
 from tests.support.commands import (
     create_small_run,
     edit_run_file,
     list_reader_options,
+    run_command,
     run_failing,
     run_json,
     start_cluster,
@@ -19,13 +23,29 @@ from tests.support.commands import (
 from tests.support.ports import find_free_ports
 
 
-def test_only_an_ended_run_is_retired_and_its_verdicts_are_then_fixed(tmp_path):
+def refuse_orders(monkeypatch, *reasons):
+    """Let the next attempts of `retire` fail with `reasons`."""
+    issue_actions, remaining = retirement.issue_actions, list(reasons)
+
+    async def issue_or_refuse(*arguments):
+        if remaining:
+            raise InvalidRequestError(remaining.pop(0))
+        return await issue_actions(*arguments)
+
+    monkeypatch.setattr(retirement, "issue_actions", issue_or_refuse)
+    monkeypatch.setattr(retirement, "RETRY_INTERVAL_SECONDS", 0)
+
+
+def test_only_an_ended_run_is_retired_and_its_verdicts_are_then_fixed(tmp_path, monkeypatch):
     run = create_small_run(path := tmp_path / "run", replica_count=1).run
     with start_cluster(path), start_volunteer(path, "host"):
         wait_for_status(path, lambda status: status["final_round"] >= 2)
         assert "roundledger end" in run_failing("retire", path)
         run_json("withdraw", path, 1, "--reason", "bad rate")
         run_json("end", path)
+        # Only the refusal for a further batch of rechecks is retried.
+        refuse_orders(monkeypatch, UNSETTLED_REASON, "another reason", UNSETTLED_REASON)
+        assert "another reason" in run_command("retire", path).stderr
         report = run_json("retire", path)
         assert report == run_json("retire", path)
         assert report["final_round"] == run_json("status", path)["final_round"]

@@ -17,7 +17,13 @@ from roundledger.owner.handover import build_successor_settings
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.successor_cluster import apply_deployment
 from tests.owner.test_hand_over import edit_run_file
-from tests.support.commands import create_small_run, run_json, start_command
+from tests.support.commands import (
+    create_small_run,
+    run_failing,
+    run_json,
+    start_command,
+    start_nodes,
+)
 from tests.support.ports import find_free_ports
 
 MACHINES = ("a.invalid", "b.invalid", "c.invalid")
@@ -94,3 +100,18 @@ def test_draft_follows_a_rename_that_only_the_urls_record(tmp_path, is_proxy):
         run_json("hand-over", restored, tmp_path / "new", "--draft")
     cluster = tomllib.loads((tmp_path / "new" / "run.toml").read_text())["cluster"]
     assert cluster.get("machines", []) == ([] if is_proxy else ["localhost"])
+
+
+def test_draft_refuses_a_new_name_at_which_no_node_answers(tmp_path):
+    path = tmp_path / "run"
+    create_small_run(path, replica_count=1, own_certificates=True, first_port=find_free_ports())
+    with start_nodes(path):
+        text = (path / "urls.toml").read_text()
+        silent_url = f"http://localhost:{find_free_ports()}"
+        (path / "urls.toml").write_text(
+            re.sub(r"(?m)^(referee-0 = ).*", rf'\1"{silent_url}"', text)
+        )
+        error = run_failing("hand-over", path, tmp_path / "new", "--draft")
+        assert "no node answers at localhost" in error
+        (path / "urls.toml").write_text(text)
+        run_json("hand-over", path, tmp_path / "new", "--draft")

@@ -63,6 +63,9 @@ def restore_run(
     skip_archive: Annotated[
         bool, typer.Option("--skip-archive", help="Go on without the run's archive.")
     ] = False,
+    skip_exclusions: Annotated[
+        bool, typer.Option("--skip-exclusions", help="Go on if a lost exclusion is unknown.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -91,7 +94,7 @@ def restore_run(
         sources = _open_sources(owner, source_paths or [], skip_archive, Path(scratch_name))
         history = recover_history(owner.run, sources)
         print_notes(*_describe_history(history))
-        restoration = Restoration(owner, sources, history, print_notes)
+        restoration = Restoration(owner, sources, history, print_notes, skip_exclusions)
         round_number = round_number or select_round(history)
         path = successor.run_file_path
         is_drafted = path.exists()

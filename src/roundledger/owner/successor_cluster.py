@@ -1,9 +1,9 @@
 """A successor's servers start as the old run's are now, which its run.toml does not record."""
 
 import asyncio
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from itertools import cycle, islice
+from itertools import cycle, islice, starmap
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -30,21 +30,43 @@ from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, wr
 
 async def fetch_machine_hosts(session: Session, owner: Owner) -> set[str]:
     """Return the hosts of urls.toml that a node confirms. A restored `nodes/` lacks a rename."""
-    urls, hosts = owner.directory.read_urls(), set[str]()
+    directory, urls = owner.directory, owner.directory.read_urls()
+    hosts, answers = _list_hosts(urls.urls), dict[str, bool]()
 
-    async def ask_node(name: str) -> None:
-        query = HostQuery(urlsplit(urls.urls[name]).hostname or "")
-        request = HostRequest(owner.key.sign(owner.run.run_id, query))
+    async def ask_node(name: str, host: str) -> None:
+        request = HostRequest(owner.key.sign(owner.run.run_id, HostQuery(host)))
         with suppress(RoundledgerError):
             reply = await session.transport.call(
                 name, MATCH_HOST, request, timeout_ms=STATUS_TIMEOUT_MS
             )
-            if reply.is_machine:
-                hosts.add(query.host)
+            answers[host] = reply.is_machine or answers.get(host, False)
 
-    if urls.own_certificates:
-        await asyncio.gather(*map(ask_node, select_valid_urls(urls.urls)))
-    return hosts
+    if not urls.own_certificates:
+        return set()
+    await asyncio.gather(*starmap(ask_node, hosts.items()))
+    settled_hosts = _list_peer_hosts(_read_configs(directory, hosts)).union(answers)
+    for name, host in hosts.items():
+        certified_host = read_certified_host(directory, name) or host
+        if host not in settled_hosts and certified_host != host:
+            raise ConfigurationError(
+                f"no node answers at {host}, so it can be a proxy or the new name of {name}'s "
+                f"machine. Start a node there, or write {certified_host} in {directory.urls_path} "
+                f"for a proxy, or run `amend certificate` for {name} after a rename"
+            )
+    return {host for host, is_machine in answers.items() if is_machine}
+
+
+def _list_hosts(urls: Mapping[str, str]) -> dict[str, str]:
+    return {name: urlsplit(url).hostname or "" for name, url in select_valid_urls(urls).items()}
+
+
+def _read_configs(directory: RunDirectory, node_names: Iterable[str]) -> list[NodeConfig]:
+    nodes = map(directory.get_node_directory, node_names)
+    return [node.read_config() for node in nodes if node.config_path.exists()]
+
+
+def _list_peer_hosts(configs: Iterable[NodeConfig]) -> set[str]:
+    return {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
 
 
 def apply_deployment(
@@ -54,18 +76,15 @@ def apply_deployment(
     machine_hosts: Collection[str] = (),
 ) -> RunSettings:
     urls = apply_membership(directory.read_urls().urls, actions)
-    hosts = {name: urlsplit(url).hostname or "" for name, url in select_valid_urls(urls).items()}
+    hosts, configs = _list_hosts(urls), _read_configs(directory, urls)
     has_referee_orders = any(isinstance(item, AddReferee | RemoveReferee) for item in actions)
-    nodes = map(directory.get_node_directory, urls)
-    configs = [node.read_config() for node in nodes if node.config_path.exists()]
     manifest = directory.read_run().manifest
     cluster = replace(
         settings.cluster,
         replica_count=len(manifest.replica_keys),
         own_certificates=directory.read_urls().own_certificates,
     )
-    peers = {parse_address(peer)[0] for item in configs for peer in item.addresses.peers.values()}
-    peers.update(machine_hosts)
+    peers = _list_peer_hosts(configs).union(machine_hosts)
     for name in hosts.keys() & directory.read_urls().urls:
         # A proxy, unless the node is certified for that name.
         if cluster.own_certificates and hosts[name] not in peers:

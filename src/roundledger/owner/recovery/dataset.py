@@ -44,6 +44,7 @@ def recover_dataset(
     owner_paths = [source.owner_path for source in sources if source.owner_path]
     named_ranges = (
         *merge_exclusions(state.exclusions),
+        *(item for source in sources for order in source.exclusions for item in order.ranges),
         *(item for path in owner_paths for item in read_signed_ranges(path)),
         *(item for copy in copies for item in copy.removed.ranges),
     )

@@ -62,6 +62,8 @@ class Restoration:
     sources: Sequence[Source]
     history: RecoveredHistory
     report_note: Callable[[str], None] = lambda note: None
+    # Go on although a source counts exclusion orders that no source holds.
+    skips_exclusions: bool = False
 
     def build_settings(self, round_number: int) -> RunSettings:
         """Return the lost run's terms, on its own machines and ports, after `round_number`."""
@@ -90,6 +92,7 @@ class Restoration:
     def create_successor(self, path: Path, settings: RunSettings, round_number: int) -> Owner:
         """Create the run in `path`, and write the lost run's closing statement there."""
         state, shards_path = self.history.state, get_staged_shards_path(path)
+        has_unknown_exclusions = self._check_exclusions()
         checkpoints = [item for source in self.sources for item in source.checkpoints]
         start = load_start(checkpoints, round_number, state.manifest, self.report_note)
         settings.check_schedule(start.step_count)
@@ -100,7 +103,7 @@ class Restoration:
             parent = replace_fields(
                 start,
                 participants=self._list_participants(),
-                actions=self._list_actions(recipe, dataset),
+                actions=self._list_actions(recipe, dataset, has_unknown_exclusions),
             )
             unsigned = UnsignedRun(
                 settings, recipe, self.owner, _select_extensions(state.manifest, recipe)
@@ -160,7 +163,24 @@ class Restoration:
         participants = select_participants(self.owner, enrolled, state.orders)
         return [i for i in participants if i.invite.participant_index not in convicted_indexes]
 
-    def _list_actions(self, recipe: RecipeV2, dataset: RecoveredDataset) -> list[Action]:
+    def _check_exclusions(self) -> bool:
+        """Return whether the owner has accepted that the chunks of an exclusion are unknown."""
+        counts = (len(item.exclusions) for item in self.sources)
+        known_count = max(len(self.history.state.exclusions), *counts)
+        source = max(self.sources, key=lambda item: item.exclusion_count)
+        lost_count = source.exclusion_count - known_count
+        if lost_count > 0 and not self.skips_exclusions:
+            raise ConfigurationError(
+                f"{source.name} counts {lost_count} exclusion orders that no source holds, so the "
+                "new run could serve that data. Pass a newer source with --from, or sign them "
+                f"again with `data exclude {self.owner.directory.path} --output FILE` and pass "
+                "--skip-exclusions"
+            )
+        return lost_count > 0
+
+    def _list_actions(
+        self, recipe: RecipeV2, dataset: RecoveredDataset, has_unknown_exclusions: bool
+    ) -> list[Action]:
         state, actions = self.history.state, list[Action]()
         if ranges := dataset.excluded_ranges:
             actions.append(build_exclusion(recipe, ranges))
@@ -171,13 +191,9 @@ class Restoration:
         ):
             self.report_note(f"That includes the data of {path}, which no ledger lists.")
         final_round = self.history.certificate.finalization.round_number
-        source = max(self.sources, key=lambda item: item.exclusion_count)
-        if (lost_count := source.exclusion_count - len(state.exclusions)) > 0:
+        if has_unknown_exclusions:
             actions.append(Pause())
-            self.report_note(
-                f"Warning: {source.name} shows {lost_count} exclusion orders that no ledger has. "
-                "The new run starts paused: repeat them with `data exclude` before `resume`."
-            )
+            self.report_note("Not checked: all of the lost exclusions. The new run starts paused.")
         elif state.is_paused or state.is_ending or final_round == state.last_round:
             actions.append(Pause())
             self.report_note("The lost run was paused or had ended, so the new one starts paused.")

@@ -16,6 +16,7 @@ from roundledger.owner.recovery.history_directory import (
 from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import ExcludeData
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import StripeState
@@ -56,6 +57,8 @@ class Source:
     max_log_index: int | None = None
     # The number of exclusion orders that `fetch` has noted beside a checkpoint. Nobody signs it.
     exclusion_count: int = 0
+    # Those of them that the checkpoint holds with the owner's signature.
+    exclusions: Sequence[ExcludeData] = ()
 
     def iterate_entries(self) -> Iterator[bytes]:
         """Yield the unverified ledger up to its first missing or damaged segment."""
@@ -105,9 +108,11 @@ def _open_checkpoint(path: Path, run: Run) -> Source:
     certificate = load_checkpoint(path, run.manifest.owner_key).get_certificate()
     with label_errors(path):
         _check_run(certificate.run, run)
+        exclusions = (source := read_source(path)).verify_exclusions(run)
     checkpoint = StoredCheckpoint(str(path), certificate, load_stripes, has_optimizer=False)
-    exclusion_count = read_source(path).exclusion_count
-    return Source(str(path), checkpoints=[checkpoint], exclusion_count=exclusion_count)
+    return Source(
+        str(path), [], [checkpoint], exclusion_count=source.exclusion_count, exclusions=exclusions
+    )
 
 
 def _open_export(path: Path, run: Run) -> Source:
