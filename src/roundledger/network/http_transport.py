@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Self, cast
+from urllib.parse import quote
 
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_mapping import (
@@ -23,10 +24,12 @@ from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.api.stripes import ByteRange, RangeRead, WholeObjectRange
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.protocol.mirror import GET_MIRROR_OBJECT
 from roundledger.protocol.replies import (
     ErrorReply,
     InvalidRequestError,
+    NotFoundError,
     UnavailableError,
     WrongNodeError,
     build_error,
@@ -41,6 +44,8 @@ if TYPE_CHECKING:
 
 MAX_REPLY_BYTES = 256 * MEBIBYTE
 MAX_ERROR_BYTES = MEBIBYTE
+# A mirror may ignore a range for an object of up to this size.
+MAX_MIRROR_BYTES = 64 * MEBIBYTE
 # A proxy's longer Retry-After is shortened to this.
 MAX_RETRY_AFTER_SECONDS = 60
 _CLOSE_GRACE_SECONDS = 0.05
@@ -123,6 +128,8 @@ class HttpTransport:
         route = endpoint.route
         if route is None:
             raise InvalidRequestError(f"only nodes can call {endpoint.name}")
+        if endpoint is GET_MIRROR_OBJECT:
+            return cast(ReplyT, await self._read_mirror(node_name, request, timeout_ms))
         base_url = self.node_urls.get(node_name)
         if base_url is None:
             raise UnavailableError(f"the URL of node {node_name!r} is unknown")
@@ -146,10 +153,36 @@ class HttpTransport:
             raise
         except http_client.EXCHANGE_ERRORS as error:
             self._switch_url(node_name, base_url)
-            raise UnavailableError(
-                f"{node_name} at {base_url}: {exchange.describe_failure(error)}",
-                retry_after_ms=_parse_retry_after_ms(getattr(error, "headers", None) or {}),
-            ) from error
+            raise _build_failure(f"{node_name} at {base_url}", exchange, error) from error
+
+    async def _read_mirror(self, url: str, read: Any, timeout_ms: int) -> ByteRange:
+        """A mirror has a certificate of a public authority, and learns nothing of the caller."""
+        from roundledger.network import http_client
+
+        try:
+            base_url = normalize_url(url)
+        except ConfigurationError as error:
+            raise UnavailableError(f"the mirror's {error}") from error
+        # A key of its own, because a node with this URL would be verified otherwise.
+        if (key := f"mirror {base_url}") not in self._sessions:
+            self._sessions[key] = http_client.create_session(base_url, None)
+        exchange = http_client.Exchange(self._sessions[key], timeout_ms)
+        object_url = f"{base_url}/{quote(read.object_name)}"
+        try:
+            async with exchange.timeout:
+                response = await exchange.send_request(
+                    "GET", object_url, _build_range_header(read), None, None
+                )
+                if response.status == HTTPStatus.NOT_FOUND:
+                    raise NotFoundError(f"the mirror has no object {read.object_name}")
+                if response.status not in _RANGE_STATUSES:
+                    raise _UntypedReplyError(response)
+                max_bytes = max(read.max_bytes or 0, MAX_MIRROR_BYTES)
+                return await self._read_range(exchange, response, read, max_bytes)
+        except http_client.EXCHANGE_ERRORS as error:
+            raise _build_failure(f"the mirror at {base_url}", exchange, error) from error
+        finally:
+            exchange.release_connection()
 
     def _switch_url(self, node_name: str, failed_url: str) -> None:
         if self.node_urls[node_name] == failed_url and node_name in self._alternative_urls:
@@ -209,11 +242,15 @@ class HttpTransport:
         return decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
 
     async def _read_range(
-        self, exchange: Exchange, response: ClientResponse, read: RangeRead
+        self,
+        exchange: Exchange,
+        response: ClientResponse,
+        read: RangeRead,
+        max_bytes: int = MAX_REPLY_BYTES,
     ) -> ByteRange:
         if response.status == HTTPStatus.OK:
             # A cache may ignore the range and send the whole object.
-            body = await exchange.read_body(MAX_REPLY_BYTES, self.download_limit)
+            body = await exchange.read_body(max_bytes, self.download_limit)
             data = memoryview(body)[read.offset :][: read.max_bytes]
             if len(data) == len(body):
                 return ByteRange(data, len(body))
@@ -223,7 +260,7 @@ class HttpTransport:
             raise DecodingError(f"Content-Range does not start at offset={read.offset}")
         if match[1] is None:
             return ByteRange(memoryview(b""), int(match[2]))
-        body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self.download_limit)
+        body = await exchange.read_body(read.max_bytes or max_bytes, self.download_limit)
         return ByteRange(memoryview(body), int(match[2]))
 
 
@@ -233,6 +270,13 @@ class _UntypedReplyError(DecodingError):
     def __init__(self, response: ClientResponse) -> None:
         super().__init__(f"HTTP status {response.status} without a typed reply")
         self.headers = response.headers
+
+
+def _build_failure(server_name: str, exchange: Exchange, error: Exception) -> UnavailableError:
+    return UnavailableError(
+        f"{server_name}: {exchange.describe_failure(error)}",
+        retry_after_ms=_parse_retry_after_ms(getattr(error, "headers", None) or {}),
+    )
 
 
 def _parse_retry_after_ms(headers: Mapping[str, str]) -> int | None:
@@ -257,8 +301,11 @@ def build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str],
         return "POST", route.path, headers | {"Content-Type": MESSAGEPACK_TYPE}, encode(request)
     if not route.immutable:
         return "GET", format_target(route.path, request, ()), headers, None
-    if request.max_bytes:
-        headers["Range"] = f"bytes={request.offset}-{request.offset + request.max_bytes - 1}"
-    elif request.offset:
-        headers["Range"] = f"bytes={request.offset}-"
+    headers |= _build_range_header(request)
     return "GET", format_target(route.path, request, RANGE_FIELDS), headers, None
+
+
+def _build_range_header(read: RangeRead) -> dict[str, str]:
+    if read.max_bytes:
+        return {"Range": f"bytes={read.offset}-{read.offset + read.max_bytes - 1}"}
+    return {"Range": f"bytes={read.offset}-"} if read.offset else {}
