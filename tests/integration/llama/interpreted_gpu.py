@@ -5,9 +5,11 @@ import sys
 import numpy as np
 import torch
 import triton.language as tl
+from msgspec.structs import replace
 from triton.runtime import interpreter
 
-from roundledger.training.llama import gpu, placement
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, CodecName, CodecSpec
+from roundledger.training.llama import cpu, gpu, placement
 from roundledger.training.llama.runtime import load_backend
 from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.values import hash_value
@@ -34,6 +36,21 @@ def patch_interpreter():
     interpreter._convert_float, interpreter._patch_lang_tensor = convert_float, patch_index
 
 
+def compare_selections(backend):
+    """Compare the GPU's `balanced` encoder with the codec on ties, zeros and extreme values."""
+    generator = np.random.default_rng(0)
+    shifts = np.repeat([9, 11, 16, 24, 30, 31, 20], CHUNK_PARAMETERS)[:-100]
+    values = generator.integers(-(2**31), 2**31, len(shifts)) >> shifts
+    sparse = values[:CHUNK_PARAMETERS] * (generator.random(CHUNK_PARAMETERS) < 0.005)
+    constants = np.repeat([0, 2**20, -1], CHUNK_PARAMETERS)
+    trained = torch.from_numpy(np.concatenate([sparse, constants, values])).float()
+    base, recipe = torch.zeros(len(trained), dtype=torch.int32), create_program().recipe
+    for capacity, norm_cap in (57, 64), (57, 2**20), (1, 64), (CHUNK_PARAMETERS, 2**20):
+        spec = CodecSpec(CodecName.BALANCED, capacity, 1)
+        arguments = trained, base, 1.0, replace(recipe, update_codec=spec, norm_cap=norm_cap)
+        assert backend.encode_segment(*arguments) == cpu.encode_segment(*arguments), capacity
+
+
 def main(capability, head_width, weights_kind="", variant=""):
     heads = {"head_width": int(head_width), "head_count": 0 if head_width == "64" else 2}
     program = create_program(
@@ -43,11 +60,13 @@ def main(capability, head_width, weights_kind="", variant=""):
     weights = create_extreme_weights(program, weights_kind) if weights_kind else weights
     expected = execute_slot(program, weights)
     patch_interpreter()
-    placement.SEGMENT_SIZE = 2**15
+    placement.SEGMENT_SIZE = placement.TRANSFER_SIZE = 2**15
     placement.HEAD_SLICE_TOKENS, placement.HEAD_SLICE_ENTRIES = 64, 128
     device = placement.format_device("cpu", placement.Placement(variant))
     vars(backend := load_backend(device)).update(gpu.create_functions("cpu", int(capability)))
     assert execute_slot(load_program(program.recipe, device), weights) == expected
+    if variant:
+        compare_selections(backend)
     for size in (1024, 1088) if variant else ():
         vector, hasher = torch.rand(size), backend.create_vector_hasher(size)
         for segment in vector.split(512):

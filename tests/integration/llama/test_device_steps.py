@@ -11,10 +11,10 @@ from tests.integration.llama.support import create_program
 
 @pytest.mark.parametrize("faulty_step", [1, 2])
 def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
-    cpu, compute_step, compute_update = (
+    cpu, compute_step, encode_update = (
         load_backend("cpu"),
         fused.compute_step,
-        fused.compute_update,
+        fused.encode_update,
     )
 
     def miscompute_step(device, dimensions, step_index, values, columns):
@@ -23,11 +23,11 @@ def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
         return compute_step(device, dimensions, step_index, values, columns)
 
     def miscompute_update(device, *arguments):
-        update = compute_update(device, *arguments)
-        return -update if device == "faulty" and faulty_step == 2 else update
+        update = encode_update(device, *arguments)
+        return update[::-1] if device == "faulty" and faulty_step == 2 else update
 
     monkeypatch.setattr(fused, "compute_step", miscompute_step)
-    monkeypatch.setattr(fused, "compute_update", miscompute_update)
+    monkeypatch.setattr(fused, "encode_update", miscompute_update)
     for module in ("fused", "runtime"):
         monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
     program = create_program()
@@ -54,12 +54,12 @@ def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
 
 
 def test_fault_in_a_later_stripe_is_found(monkeypatch):
-    cpu, compute_update = load_backend("cpu"), fused.compute_update
+    cpu, encode_update = load_backend("cpu"), fused.encode_update
 
     def miscompute_update(device, trained, start, *arguments):
-        return compute_update(device, trained, 0 if device == "faulty" else start, *arguments)
+        return encode_update(device, trained, 0 if device == "faulty" else start, *arguments)
 
-    monkeypatch.setattr(fused, "compute_update", miscompute_update)
+    monkeypatch.setattr(fused, "encode_update", miscompute_update)
     for module in ("fused", "runtime"):
         monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
     program = create_program({"layer_count": 3, "local_steps": 5})

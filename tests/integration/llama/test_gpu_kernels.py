@@ -83,6 +83,7 @@ def test_compiled_kernels_have_only_exact_opcodes(monkeypatch, capability, setti
     weights = torch.empty(dimensions.parameter_count, device="meta")
     tokens = torch.empty((dimensions.token_count, 1), dtype=torch.int32, device="meta")
     run_step(backend, dimensions, 0, create_state(backend, dimensions, weights), tokens, tokens)
+    gpu.updates.select_balanced(tokens.flatten(), 57)
     with suppress(NotImplementedError):  # A meta tensor has no digest to copy out.
         DeviceVector(backend, weights)
     assert "hash_parents_kernel" in {kernel.name for kernel in kernels.values()}

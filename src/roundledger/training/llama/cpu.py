@@ -9,10 +9,12 @@ import torch
 from torch import Tensor
 
 from roundledger.protocol.digests import Digest, create_hasher
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.codecs import create_codec
 from roundledger.training.jit import jit
 from roundledger.training.llama.dimensions import BLOCK_SIZE
 from roundledger.training.llama.model import ADAM_EPSILON, BETA1, BETA2, AdamState, Quantized
-from roundledger.training.llama.reference import arithmetic, layers
+from roundledger.training.llama.reference import arithmetic, layers, parameters
 from roundledger.training.llama.reference.arithmetic import MIN_MAGNITUDE
 from roundledger.training.values import Value, serialize_value
 
@@ -169,6 +171,15 @@ class VectorHasher:
         return self._hasher.digest()
 
 
+def load_segment(target: Tensor, base: Tensor) -> None:
+    target.copy_(parameters.convert_weights(base))
+
+
+def encode_segment(trained: Tensor, base: Tensor, scale: float, recipe: Recipe) -> bytes:
+    update = parameters.compute_update(trained, base, scale)
+    return create_codec(recipe.update_codec).encode(update.numpy(), recipe.norm_cap)
+
+
 FUNCTIONS: dict[str, Any] = {
     "device": "cpu",
     "select_device": nullcontext,
@@ -179,4 +190,6 @@ FUNCTIONS: dict[str, Any] = {
     "compute_row_squares": compute_row_squares,
     "compute_logit_gradient": compute_logit_gradient,
     "apply_adam": apply_adam,
+    "load_segment": load_segment,
+    "encode_segment": encode_segment,
 }

@@ -17,10 +17,8 @@ from roundledger.training.graph import (
 )
 from roundledger.training.llama.builder import require_modules
 from roundledger.training.llama.calls import Call, Symbol
+from roundledger.training.llama.placement import count_threads
 from roundledger.training.values import Region, Value, ValueType
-
-# The codecs run on the CPU, while a GPU waits.
-ENCODER_THREAD_COUNT = 4
 
 
 def build_encode_step(recipe: Recipe, device: str, trained: Symbol, scale: float) -> Step:
@@ -37,7 +35,7 @@ def build_encode_step(recipe: Recipe, device: str, trained: Symbol, scale: float
             inputs = (values[name] for name in operation.inputs)
             return operation.name, operation.compute(context, *inputs)
 
-        with ThreadPoolExecutor(ENCODER_THREAD_COUNT) as pool:
+        with ThreadPoolExecutor(count_threads(device)) as pool:
             return dict(pool.map(encode_stripe, operations))
 
     return Step(operations, encode_stripes)
@@ -50,13 +48,11 @@ def _build_operation(
     record_bytes = codec.get_encoded_bytes(CHUNK_PARAMETERS)
     base = Symbol(get_base_name(stripe_index), ValueType((len(stripe),)))
 
-    def encode_update(update: Value) -> Value:
-        return np.frombuffer(codec.encode(update, recipe.norm_cap), np.uint8)
-
     def compute_value(context: OperationContext, weights: Value, base_weights: Value) -> Value:
-        from roundledger.training.llama.fused import compute_update
+        from roundledger.training.llama.fused import encode_update
 
-        return encode_update(compute_update(device, weights, stripe.start, base_weights, scale))
+        payload = encode_update(device, weights, stripe.start, base_weights, scale, recipe)
+        return np.frombuffer(payload, np.uint8)
 
     def select_inputs(region: Region) -> list[Region]:
         first_chunk, last_chunk = region[0][0] // record_bytes, region[0][-1] // record_bytes
@@ -68,7 +64,8 @@ def _build_operation(
         from roundledger.training.llama.runtime import run_reference
 
         update = run_reference(Call("compute_update", (trained, base, scale)), inputs, 0)
-        return encode_update(update)[region[0].start % record_bytes :][: len(region[0])]
+        payload = np.frombuffer(codec.encode(update, recipe.norm_cap), np.uint8)
+        return payload[region[0].start % record_bytes :][: len(region[0])]
 
     return Operation(
         get_update_name(stripe_index),

@@ -1,20 +1,18 @@
 """The fast path: whole steps that update the weights and moments in place, on the device."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import torch
 from torch import Tensor
 
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.llama import placement
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.low_memory import run_sliced_step
 from roundledger.training.llama.model import AdamState, Backend, create_state, run_step
-from roundledger.training.llama.runtime import (
-    convert_to_array,
-    convert_to_tensor,
-    load_backend,
-    run_elementwise,
-)
-from roundledger.training.llama.segments import SegmentedVector
+from roundledger.training.llama.runtime import convert_to_array, convert_to_tensor, load_backend
+from roundledger.training.llama.segments import SegmentedVector, iterate_segments
 from roundledger.training.values import ResidentValue, Value
 
 
@@ -51,11 +49,21 @@ def _take_segments(backend: Backend, value: Value | SegmentedVector) -> Segmente
     return vector
 
 
+def _iterate_transfers(size: int) -> Iterator[slice]:
+    return iterate_segments(size, placement.TRANSFER_SIZE)
+
+
 def load_weights(backend: Backend, stripes: Sequence[Value]) -> Tensor:
     sizes = list(map(len, stripes))
     weights = torch.empty(sum(sizes), dtype=torch.float32, device=backend.device)
-    for stripe, target in zip(stripes, weights.split(sizes), strict=True):
-        target.copy_(backend.convert_weights(convert_to_tensor(stripe).to(backend.device)))
+
+    def load_stripe(target: Tensor, stripe: Value) -> None:
+        with backend.select_device():
+            for bounds in _iterate_transfers(len(stripe)):
+                backend.load_segment(target[bounds], convert_to_tensor(stripe[bounds]))
+
+    with ThreadPoolExecutor(placement.count_threads(backend.name)) as pool:
+        list(pool.map(load_stripe, weights.split(sizes), stripes))
     return weights
 
 
@@ -85,11 +93,27 @@ def compute_step(
         return [DeviceVector(backend, vector) for vector in (state[:1] if is_last else state)]
 
 
-def compute_update(
-    device: str, trained: Value | DeviceVector, start: int, base: Value, scale: float
-) -> Value:
-    """Return the unencoded update of the stripe `base`, which begins at parameter `start`."""
+def encode_update(
+    device: str,
+    trained: Value | DeviceVector,
+    start: int,
+    base: Value,
+    scale: float,
+    recipe: Recipe,
+) -> bytes:
+    """Return the encoded update of the stripe `base`, which begins at parameter `start`."""
     backend = load_backend(device)
     weights = trained.tensor if isinstance(trained, DeviceVector) else convert_to_tensor(trained)
-    arguments = weights[start : start + len(base)], convert_to_tensor(base), scale
-    return run_elementwise(backend, "compute_update", arguments)
+    with backend.select_device():
+        return b"".join(
+            backend.encode_segment(
+                weights[start:][bounds], convert_to_tensor(base[bounds]), scale, recipe
+            )
+            for bounds in _iterate_transfers(len(base))
+        )
+
+
+def compute_update(device: str, trained: Value, start: int, base: Value, scale: float) -> Value:
+    """Return the update that `encode_update` encodes."""
+    arguments = convert_to_tensor(trained[start : start + len(base)]), convert_to_tensor(base)
+    return convert_to_array(load_backend(device).compute_update(*arguments, scale))

@@ -7,6 +7,8 @@ from roundledger.protocol.errors import ConfigurationError
 # Adam and the hashes work on this many parameters at a time. PyTorch rounds each pinned allocation
 # up to a power of two.
 SEGMENT_SIZE = 2**23
+# The base weights go to the device in segments of this size, on this many threads for a GPU.
+TRANSFER_SIZE, GPU_THREAD_COUNT = 2**22, 8
 # The head's products cover this many tokens, or this many entries of the vocabulary, at a time.
 HEAD_SLICE_TOKENS, HEAD_SLICE_ENTRIES = 512, 8192
 
@@ -38,6 +40,12 @@ def parse_device(device: str) -> tuple[str, Placement]:
             f"{', '.join(f'/{item}' for item in Placement if item)}"
         )
     return name, Placement(suffix)
+
+
+def count_threads(device: str) -> int:
+    """Return the threads of one execution. The device `cpu:N` has N."""
+    kind, _, number = parse_device(device)[0].partition(":")
+    return int(number or 1) if kind == "cpu" else GPU_THREAD_COUNT
 
 
 def format_device(name: str, placement: Placement) -> str:

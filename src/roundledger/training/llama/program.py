@@ -19,7 +19,7 @@ from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
 from roundledger.training.llama.memory import estimate_cpu_needs, select_placement
 from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
-from roundledger.training.llama.placement import format_device, parse_device
+from roundledger.training.llama.placement import count_threads, format_device, parse_device
 from roundledger.training.llama.tracer import Tracer
 from roundledger.training.llama.windows import (
     parse_windows,
@@ -71,7 +71,10 @@ class LlamaProgram(Program):
         from roundledger.training.llama.runtime import load_backend
 
         backend = load_backend(name)
-        return format_device(backend.device, backend.placement)
+        return format_device(backend.name, backend.placement)
+
+    def count_threads(self) -> int:
+        return count_threads(self.device)
 
     def fit_memory(self, execution_count: int = 1) -> MemoryNeeds:
         require_modules("torch")

@@ -15,8 +15,9 @@ from torch.overrides import TorchFunctionMode
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.training.llama import reference
 from roundledger.training.llama.calls import Call, Symbol, iterate_leaves
+from roundledger.training.llama.cpu_threads import ThreadedFunctions
 from roundledger.training.llama.model import Backend, Quantized
-from roundledger.training.llama.placement import parse_device
+from roundledger.training.llama.placement import count_threads, parse_device
 from roundledger.training.llama.segments import iterate_segments
 from roundledger.training.values import Value
 
@@ -31,38 +32,46 @@ def _get_capability(gpu_index: int) -> int:
     return int(10 * major + minor)
 
 
+def list_gpus(name: str = "auto") -> list[str]:
+    """Return the usable GPUs that `name` can stand for, the largest first."""
+    has_cuda = not name.startswith("cpu") and torch.version.cuda and find_spec("triton")
+    indexes = [
+        index
+        for index in range(torch.cuda.device_count() if has_cuda else 0)
+        if name in ("auto", "cuda", f"cuda:{index}") and _get_capability(index) >= MIN_CAPABILITY
+    ]
+    indexes.sort(key=lambda index: -torch.cuda.get_device_properties(index).total_memory)
+    return [f"cuda:{index}" for index in indexes]
+
+
 @cache
 def load_backend(device: str) -> Backend:
-    """Return the functions for `device`: cpu, cuda, cuda:INDEX, or auto for the best present.
+    """Return the functions for cpu, cpu:THREADS, cuda, cuda:INDEX, or auto for the best present.
 
     A slash and a `Placement` may follow.
     """
-    device, placement = parse_device(device)
-    if not re.fullmatch(r"auto|cpu|cuda(:[0-9]+)?", device):
-        raise ConfigurationError(f"device={device!r} is not auto, cpu, cuda or cuda:INDEX")
-    has_cuda = device != "cpu" and torch.version.cuda and find_spec("triton")
-    gpu_indexes = [
-        index
-        for index in range(torch.cuda.device_count() if has_cuda else 0)
-        if device in ("auto", "cuda", f"cuda:{index}") and _get_capability(index) >= MIN_CAPABILITY
-    ]
-    if gpu_indexes:
+    name, placement = parse_device(device)
+    if not re.fullmatch(r"auto|cpu(:[1-9][0-9]{0,2})?|cuda(:[0-9]{1,3})?", name):
+        raise ConfigurationError(
+            f"device={name!r} is not auto, cpu, cpu:THREADS, cuda or cuda:INDEX"
+        )
+    if gpus := list_gpus(name):
         from roundledger.training.llama import gpu
 
-        index = max(
-            gpu_indexes, key=lambda item: torch.cuda.get_device_properties(item).total_memory
-        )
-        functions = gpu.create_functions(f"cuda:{index}", _get_capability(index))
-    elif device in ("auto", "cpu"):
+        name = gpus[0]
+        functions = gpu.create_functions(name, _get_capability(torch.device(name).index))
+    elif not name.startswith("cuda"):
         from roundledger.training.llama import cpu
 
-        functions = cpu.FUNCTIONS
+        name, functions = name.replace("auto", "cpu"), reference.FUNCTIONS | cpu.FUNCTIONS
+        if (thread_count := count_threads(name)) > 1:
+            functions |= ThreadedFunctions(functions, thread_count).create_functions()
     else:
         raise ConfigurationError(
-            f"device={device!r} needs an NVIDIA GPU of compute capability {MIN_CAPABILITY / 10} "
+            f"device={name!r} needs an NVIDIA GPU of compute capability {MIN_CAPABILITY / 10} "
             "or above, a CUDA build of PyTorch, and Triton"
         )
-    return SimpleNamespace(**{**reference.FUNCTIONS, **functions}, placement=placement)
+    return SimpleNamespace(**reference.FUNCTIONS | functions, name=name, placement=placement)
 
 
 def read_free_bytes(device: str) -> int | None:

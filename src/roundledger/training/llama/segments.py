@@ -20,8 +20,8 @@ def allocate_host_tensor(backend: Backend, shape: tuple[int, ...], dtype: torch.
     return torch.empty(shape, dtype=dtype, pin_memory=backend.device.startswith("cuda"))
 
 
-def iterate_segments(size: int) -> Iterator[slice]:
-    step = placement.SEGMENT_SIZE
+def iterate_segments(size: int, step: int | None = None) -> Iterator[slice]:
+    step = step or placement.SEGMENT_SIZE
     return (slice(start, min(start + step, size)) for start in range(0, size, step))
 
 

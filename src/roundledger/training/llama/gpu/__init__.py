@@ -7,6 +7,7 @@ import torch
 
 from roundledger.training.llama.dimensions import Rope
 from roundledger.training.llama.gpu import attention, hashing, heads, layers, linear, parameters
+from roundledger.training.llama.gpu.updates import SegmentTransfers
 from roundledger.training.llama.reference.heads import build_rope_tables
 from roundledger.training.llama.reference.parameters import create_constant
 
@@ -20,12 +21,15 @@ def create_functions(device: str, capability: int) -> dict[str, Any]:
 
     configs = linear.HOPPER_CONFIGS if capability == 90 else linear.PORTABLE_CONFIGS
     modules = (attention, heads, layers, linear, parameters)
+    transfers = SegmentTransfers(device)
     return {
         **{function.__name__: function for module in modules for function in module.FUNCTIONS},
         "device": device,
         "select_device": partial(torch.cuda.device, device if device != "cpu" else -1),
         "create_constant": partial(create_constant, device=device),
         "create_vector_hasher": partial(hashing.VectorHasher, device=device),
+        "load_segment": transfers.load_segment,
+        "encode_segment": transfers.encode_segment,
         "build_rope_tables": load_rope_tables,
         "multiply_matrices": partial(linear.multiply_matrices, configs=configs),
     }
