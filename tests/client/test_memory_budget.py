@@ -13,6 +13,7 @@ from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.execution import Progress
 from roundledger.training.program import MemoryNeeds
+from tests.simulation.loop import SimulatedLoop
 
 GIB = 2**30
 NEEDS = MemoryNeeds(6 * GIB, 3 * GIB, 9 * GIB, max_execution_count=3, self_test_bytes=8 * GIB)
@@ -54,7 +55,7 @@ def test_a_dispute_that_does_not_fit_is_left_to_the_referee():
         ).get_dispute_program(None)
 
 
-@pytest.mark.parametrize(("suspended_count", "expected_start_count"), [(0, 3), (1, 1)])
+@pytest.mark.parametrize(("suspended_count", "expected_start_count"), [(0, 2), (1, 1)])
 def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
     monkeypatch, suspended_count, expected_start_count
 ):
@@ -86,3 +87,25 @@ def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
     monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
     asyncio.run(run_scenario())
     assert (started.count("audit"), max(live_counts)) == (expected_start_count, 1 + suspended_count)
+
+
+def test_an_audit_without_memory_for_a_suspension_finishes_between_slots(monkeypatch):
+    def iterate_contribution(program, slot, weights, dataset):
+        for _ in range(8):
+            yield Progress(1 / 8, lambda: None)
+        return slot
+
+    async def count_rounds():
+        """A contribution takes 6 s of each round of 10 s, so no audit fits between two."""
+        engine, slots = ComputeEngine(thread_count=0), []
+        engine.pace = lambda job: 6
+        executor = ProgramRunner(None, engine).limit_memory(MemoryBudget(suspended_count=0))
+        audit = asyncio.create_task(executor.reexecute_header(Mock(slot="audit"), None, None))
+        while not audit.done() and len(slots) < 10:
+            slots.append(asyncio.create_task(executor.execute_slot(len(slots), None, None)))
+            await asyncio.sleep(10)
+        assert await asyncio.gather(*slots) == list(range(len(slots)))
+        return len(slots)
+
+    monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
+    assert SimulatedLoop().run(count_rounds()) <= 3

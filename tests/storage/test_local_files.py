@@ -1,4 +1,6 @@
+import grp
 import os
+import pwd
 from pathlib import Path
 
 import pytest
@@ -26,6 +28,19 @@ def test_secret_may_have_the_group_of_a_kubernetes_volume(tmp_path, monkeypatch)
     path.chmod(0o660)
     monkeypatch.setattr(os, "getegid", lambda: path.stat().st_gid + 1)
     monkeypatch.setattr(os, "getgroups", list)
+    with pytest.raises(ConfigurationError, match="mode 0660"):
+        read_file(path, 100, is_secret=True)
+
+
+@pytest.mark.parametrize("is_primary_group", [True, False])
+def test_secret_of_a_group_with_another_member_is_refused(tmp_path, monkeypatch, is_primary_group):
+    (path := tmp_path / "secret").write_bytes(b"a")
+    path.chmod(0o660)
+    group_id = path.stat().st_gid
+    user = pwd.struct_passwd(("bob", "", 54321, group_id + (not is_primary_group), "", "", ""))
+    group = grp.struct_group(("users", "", group_id, [] if is_primary_group else ["bob"]))
+    monkeypatch.setattr(pwd, "getpwall", lambda: [user])
+    monkeypatch.setattr(grp, "getgrgid", lambda _: group)
     with pytest.raises(ConfigurationError, match="mode 0660"):
         read_file(path, 100, is_secret=True)
 

@@ -55,6 +55,7 @@ class _Task:
     result: asyncio.Future[Any]
     sequence_number: int
     paced_seconds: float
+    is_displaceable: Callable[[], bool]
     release_device: Callable[[], None] | None = None
     completed_share: float = 0
     max_step_share: float = 0
@@ -111,11 +112,20 @@ class ComputeEngine:
         # The start of the reservation, and the timer that ends it.
         self._reservation: tuple[float, asyncio.TimerHandle] | None = None
 
-    async def run_computation(self, job: ComputeJob, computation: Computation[T]) -> T:
-        """Return the result of `computation`. Cancellation frees the device after one step."""
+    async def run_computation(
+        self,
+        job: ComputeJob,
+        computation: Computation[T],
+        is_displaceable: Callable[[], bool] = lambda: True,
+    ) -> T:
+        """Return the result of `computation`. Cancellation frees the device after one step.
+
+        Once it runs, it keeps the device against any job or reservation unless `is_displaceable`.
+        """
         result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         paced_seconds = self.pace(job) if self.pace else 0
-        task = _Task(job, computation, result, next(self._sequence_numbers), paced_seconds)
+        sequence_number = next(self._sequence_numbers)
+        task = _Task(job, computation, result, sequence_number, paced_seconds, is_displaceable)
         self._waiting_tasks.append(task)
         self.reschedule_jobs()
         try:
@@ -170,7 +180,10 @@ class ComputeEngine:
     def _select_tasks(self) -> list[_Task]:
         tasks = filter(self._may_begin_step, (*self._running_tasks, *self._waiting_tasks))
         ordered = sorted(tasks, key=lambda task: (self.rank_job(task.job), task.sequence_number))
-        return ordered[: self._max_running_count]
+        return sorted(ordered, key=self._may_displace)[: self._max_running_count]
+
+    def _may_displace(self, task: _Task) -> bool:
+        return task not in self._running_tasks or task.is_displaceable()
 
     def _may_begin_step(self, task: _Task) -> bool:
         if task.result.done():
@@ -181,7 +194,7 @@ class ComputeEngine:
 
     def _get_reserved_time(self, task: _Task) -> float | None:
         """Return the start of the reservation, unless there is none or `task` may use it."""
-        is_excluded = task.job.purpose is not Purpose.SLOT
+        is_excluded = task.job.purpose is not Purpose.SLOT and self._may_displace(task)
         return self._reservation[0] if self._reservation and is_excluded else None
 
     async def _run_task(self, task: _Task) -> None:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 from threading import Semaphore
-from typing import Protocol, Self
+from typing import NamedTuple, Protocol, Self
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.memory_budget import MemoryBudget
@@ -32,7 +32,10 @@ class SlotRunner(Protocol):
 
 
 class _RestartableExecution:
-    """It starts again if it is displaced while no permit for a suspended execution is free."""
+    """It starts again if it is displaced while no permit for a suspended execution is free.
+
+    The second attempt keeps the device, or a slow host's audits would start again in every round.
+    """
 
     def __init__(self, start: Callable[[], Computation[Execution]], permits: Semaphore) -> None:
         self._start = start
@@ -41,6 +44,7 @@ class _RestartableExecution:
         self._computation: Computation[Execution] | None = None
         self._release_device: Callable[[], None] | None = None
         self._completed_share = 0.0
+        self.is_displaceable = True
 
     def run_steps(self) -> Computation[Execution]:
         while True:
@@ -66,12 +70,24 @@ class _RestartableExecution:
             self._release_device()
         else:
             self._computation = self._release_device = None
+            self.is_displaceable = False
+
+
+class _Device(NamedTuple):
+    program: Program
+    engine: ComputeEngine
+    # Those that run or wait.
+    jobs: list[ComputeJob]
 
 
 class ProgramRunner:
+    """Disputes, and slots whenever it is free of them, use the first device."""
+
     def __init__(self, program: Program, engine: ComputeEngine) -> None:
         self.program = program
         self.engine = engine
+        self._extra_devices: list[_Device] = []
+        self._jobs: list[ComputeJob] = []
         self.limit_memory(MemoryBudget())
 
     def limit_memory(self, budget: MemoryBudget) -> Self:
@@ -80,20 +96,36 @@ class ProgramRunner:
         self._suspension_permits = Semaphore(budget.suspended_count)
         return self
 
+    def add_device(self, program: Program, engine: ComputeEngine) -> None:
+        """`program` must have passed the self-test on its own device."""
+        self._extra_devices.append(_Device(program, engine, []))
+
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
-        return await self._execute_job(ComputeJob(Purpose.SLOT, slot), weights, dataset)
+        return await self.execute_job(ComputeJob(Purpose.SLOT, slot), weights, dataset)
 
     async def reexecute_header(
         self, header: Header, weights: Weights, dataset: Dataset
     ) -> Execution:
-        return await self._execute_job(ComputeJob(Purpose.AUDIT, header.slot), weights, dataset)
+        return await self.execute_job(ComputeJob(Purpose.AUDIT, header.slot), weights, dataset)
 
     def get_dispute_program(self, header: Header) -> Program:
         if not self._budget.allows_disputes:
             raise WithdrawalError("its trace does not fit this machine's memory")
         return self.program
 
-    async def _execute_job(self, job: ComputeJob, weights: Weights, dataset: Dataset) -> Execution:
-        start = partial(iterate_contribution, self.program, job.slot, weights, dataset)
-        computation = _RestartableExecution(start, self._suspension_permits).run_steps()
-        return await self.engine.run_computation(job, computation)
+    async def execute_job(self, job: ComputeJob, weights: Weights, dataset: Dataset) -> Execution:
+        """Run on the device with the fewest jobs that are at least as urgent."""
+        devices = [_Device(self.program, self.engine, self._jobs), *self._extra_devices]
+        program, engine, jobs = min(
+            devices if job.purpose is Purpose.SLOT else reversed(devices),
+            key=lambda device: sum(item.purpose <= job.purpose for item in device.jobs),
+        )
+        start = partial(iterate_contribution, program, job.slot, weights, dataset)
+        execution = _RestartableExecution(start, self._suspension_permits)
+        jobs.append(job)
+        try:
+            return await engine.run_computation(
+                job, execution.run_steps(), lambda: execution.is_displaceable
+            )
+        finally:
+            jobs.remove(job)

@@ -11,6 +11,7 @@ from contextlib import suppress
 from typing import BinaryIO
 
 from roundledger.dispute.proofs import verify_fraud_proof
+from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Message, decode, encode
@@ -22,7 +23,7 @@ from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import DatasetChunk, PartialDataset
-from roundledger.training.exclusions import apply_exclusions
+from roundledger.training.exclusions import apply_amendments
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
@@ -49,12 +50,14 @@ class ExecuteSlot(Message, frozen=True, tag=True):
     stripe_digests: tuple[Digest, ...]
     chunks: tuple[DatasetChunk, ...]
     exclusions: tuple[Exclusion, ...] = ()
+    training: Training = ()
 
 
 class VerifyProof(Message, frozen=True, tag=True):
     run_id: Digest
     proof: FraudProof
     public_key: PublicKey
+    training: Training = ()
 
 
 class VerifyProgram(Message, frozen=True, tag=True):
@@ -93,19 +96,19 @@ def _read_frame() -> bytes:
 
 def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, ...]:
     match task:
-        case ExecuteSlot(run_id, slot, stripe_digests, chunks, exclusions):
+        case ExecuteSlot(run_id, slot, stripe_digests, chunks, exclusions, training):
             stripes = None
             if program.reads_weights:
                 stripes = tuple(deserialize_weights(_read_frame()) for _ in stripe_digests)
             dataset = PartialDataset(program.recipe.dataset, chunks)
             inputs = (
                 Weights(stripe_digests, stripes),
-                apply_exclusions(program, slot, dataset, exclusions),
+                apply_amendments(program, slot, dataset, Amendments(exclusions, training)),
             )
             result = execute_contribution(program, slot, *inputs).compute_result(run_id, slot)
             return result.update_digest, result.trace_commitment
-        case VerifyProof(run_id, proof, public_key):
-            verify_fraud_proof(run_id, program, proof, public_key)
+        case VerifyProof(run_id, proof, public_key, training):
+            verify_fraud_proof(run_id, program, proof, public_key, training)
         case VerifyProgram():
             digests = setup.manifest.extensions.self_test_digests
             verify_installed_program(program, setup.manifest.program_digest, digests)

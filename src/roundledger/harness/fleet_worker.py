@@ -132,7 +132,8 @@ async def serve_fleet(
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
     setup = await read_message(reader, WorkerSetup)
     manifest = setup.manifest.body
-    verify_installed_program(load_program(manifest.recipe), manifest.program_digest)
+    digests = manifest.program_digest, manifest.extensions.self_test_digests
+    verify_installed_program(load_program(manifest.recipe), *digests)
     async with TaskScope() as scope:
         worker = create_worker(setup, writer, scope)
         tune_garbage_collector()

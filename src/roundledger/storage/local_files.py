@@ -23,11 +23,28 @@ MAX_RECORD_FILE_BYTES = 16 * 1024 * 1024
 T = TypeVar("T")
 
 
+def _has_other_members(group_id: int, owner_id: int) -> bool:
+    import grp
+    import pwd
+
+    users = pwd.getpwall()
+    names = {user.pw_name for user in users if user.pw_gid == group_id}
+    with suppress(KeyError):  # A container's databases rarely know a volume's group.
+        names.update(grp.getgrgid(group_id).gr_mem)
+    trusted_names = {user.pw_name for user in users if user.pw_uid in (0, owner_id, os.geteuid())}
+    return bool(names - trusted_names)
+
+
 def _is_private(status: os.stat_result) -> bool:
     """At each mount, Kubernetes gives the owner's permissions to a group of the process."""
     user_bits, group_bits = status.st_mode >> 6 & 0o7, status.st_mode >> 3 & 0o7
-    is_volume = group_bits == user_bits and status.st_gid in (os.getegid(), *os.getgroups())
-    return not status.st_mode & 0o007 and (not group_bits or is_volume)
+    if status.st_mode & 0o007 or not group_bits:
+        return not status.st_mode & 0o007
+    return (
+        group_bits == user_bits
+        and status.st_gid in (os.getegid(), *os.getgroups())
+        and not _has_other_members(status.st_gid, status.st_uid)
+    )
 
 
 def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:

@@ -6,6 +6,7 @@ operation's name. The graph depends only on the recipe, so every party derives t
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache, partial
 from typing import Any
 
 from roundledger.protocol.contributions import Slot
@@ -86,14 +87,40 @@ class Step:
     compute_fused: FusedFunction | None = None
 
 
+@dataclass(frozen=True, kw_only=True)
+class DeferredStep(Step):
+    """A fused step whose operations are built only if something reads them, as a dispute does."""
+
+    operations: Sequence[Operation] = ()
+    build_operations: Callable[[], Sequence[Operation]]
+    operation_count: int
+    # The values of earlier steps that it reads, and those of its own that later steps may read.
+    inputs: tuple[str, ...]
+    output_types: Mapping[str, ValueType]
+    # The ranges of all its operations, in order.
+    select_data: Callable[[int, int], Sequence[range]]
+
+
+class _DeferredOperations(Sequence[Operation]):
+    def __init__(self, load: Callable[[], Sequence[Operation]], count: int) -> None:
+        self._load = cache(load)
+        self._count = count
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._load()[index]
+
+
 class Graph:
     """Validated steps, with the type and live range of every value."""
 
     def __init__(self, recipe: Recipe, steps: Sequence[Step]) -> None:
-        if len(steps) < 2 or not all(step.operations for step in steps):
+        self.steps = tuple(map(self._wrap_step, range(len(steps)), steps))
+        if len(steps) < 2 or not all(step.operations for step in self.steps):
             # An audit pass proves knowledge of the digests between steps, so one must exist.
             raise ValueError("a program needs at least 2 steps, each with at least 1 operation")
-        self.steps = tuple(steps)
         stripe_indexes = range(recipe.stripe_count)
         self.base_names = tuple(map(get_base_name, stripe_indexes))
         self.update_names = tuple(map(get_update_name, stripe_indexes))
@@ -101,19 +128,21 @@ class Graph:
             name: ValueType((len(recipe.get_stripe_range(index)),))
             for index, name in enumerate(self.base_names)
         }
-        operations = [operation for step in steps for operation in step.operations]
-        for operation in operations:
-            self._define_value(operation)
+        self._data_names: set[str] = set()
+        self._last_reads: dict[str, tuple[str, ...]] = {}
+        self._data_selectors = list(map(self._define_step, steps))
         if missing_names := [name for name in self.update_names if name not in self.value_types]:
             raise ValueError(f"the program has no operations named {missing_names}")
-        input_names = {name for operation in operations for name in operation.inputs}
-        self.reads_weights = not input_names.isdisjoint(self.base_names)
-        self._names_after, self._last_reads = self._compute_liveness()
-        self._data_names = {item.name for item in operations if item.select_data != _select_no_data}
-        self._data_selectors = [
-            [item.select_data for item in step.operations if item.select_data != _select_no_data]
-            for step in steps
-        ]
+        live_names, names_after = set(self.update_names), []
+        for step in reversed(steps):
+            names_after.append(tuple(sorted(live_names)))
+            if not isinstance(step, DeferredStep):
+                self._record_last_reads(step.operations, live_names)
+            else:
+                live_names = live_names.difference(step.output_types).union(step.inputs)
+        self.reads_weights = bool(live_names)
+        # The last state lists the leaves of the update's Merkle tree, in stripe order.
+        self._names_after = [*names_after[:0:-1], self.update_names]
 
     def get_operation(self, step_index: int, operation_index: int) -> Operation:
         """Return an operation. Raise `VerificationError` if the indexes name none."""
@@ -159,25 +188,51 @@ class Graph:
             for byte_range in select_data(round_number, host_index)
         ]
 
-    def _define_value(self, operation: Operation) -> None:
-        if operation.name in self.value_types:
-            raise ValueError(f"value {operation.name!r} is defined twice")
-        for name in operation.inputs:
-            if name not in self.value_types:
-                raise ValueError(f"operation {operation.name!r} reads undefined value {name!r}")
-        self.value_types[operation.name] = operation.output_type
+    def _wrap_step(self, step_index: int, step: Step) -> Step:
+        if not isinstance(step, DeferredStep):
+            return step
+        load = partial(self._load_operations, step_index, step)
+        return Step(_DeferredOperations(load, step.operation_count), step.compute_fused)
 
-    def _compute_liveness(self) -> tuple[list[tuple[str, ...]], dict[str, tuple[str, ...]]]:
-        """Return the names that are live after each step, and those that each operation ends."""
-        live_names = set(self.update_names)
-        names_after, last_reads = [], {}
-        for step in reversed(self.steps):
-            names_after.append(tuple(sorted(live_names)))
-            for operation in reversed(step.operations):
-                if operation.name not in live_names:
-                    raise ValueError(f"the output of operation {operation.name!r} is never read")
-                live_names.remove(operation.name)
-                last_reads[operation.name] = tuple(set(operation.inputs) - live_names)
-                live_names.update(operation.inputs)
-        # The last state lists the leaves of the update's Merkle tree, in stripe order.
-        return [*names_after[:0:-1], self.update_names], last_reads
+    def _load_operations(self, step_index: int, step: DeferredStep) -> Sequence[Operation]:
+        """Threads may run this at once, and then store equal entries."""
+        operations, live_names = step.build_operations(), set(self._names_after[step_index])
+        self._record_last_reads(operations, live_names)
+        names_before = self.get_live_names(step_index, 0)
+        if len(operations) != step.operation_count or live_names != set(names_before):
+            raise ValueError(f"the operations of step {step_index} differ from its declaration")
+        self.value_types.update((item.name, item.output_type) for item in operations)
+        self._record_data_readers(operations)
+        return operations
+
+    def _define_step(self, step: Step) -> list[Callable[[int, int], Sequence[range]]]:
+        """Return the step's selectors of data."""
+        if isinstance(step, DeferredStep):
+            for name, value_type in step.output_types.items():
+                self._define_value(name, step.inputs, value_type)
+            return [step.select_data]
+        for operation in step.operations:
+            self._define_value(operation.name, operation.inputs, operation.output_type)
+        return [item.select_data for item in self._record_data_readers(step.operations)]
+
+    def _define_value(self, name: str, inputs: Sequence[str], value_type: ValueType) -> None:
+        if name in self.value_types:
+            raise ValueError(f"value {name!r} is defined twice")
+        for input_name in inputs:
+            if input_name not in self.value_types:
+                raise ValueError(f"operation {name!r} reads undefined value {input_name!r}")
+        self.value_types[name] = value_type
+
+    def _record_data_readers(self, operations: Sequence[Operation]) -> list[Operation]:
+        readers = [item for item in operations if item.select_data != _select_no_data]
+        self._data_names.update(item.name for item in readers)
+        return readers
+
+    def _record_last_reads(self, operations: Sequence[Operation], live_names: set[str]) -> None:
+        """Change `live_names` from those after `operations` to those before them."""
+        for operation in reversed(operations):
+            if operation.name not in live_names:
+                raise ValueError(f"the output of operation {operation.name!r} is never read")
+            live_names.remove(operation.name)
+            self._last_reads[operation.name] = tuple(set(operation.inputs) - live_names)
+            live_names.update(operation.inputs)

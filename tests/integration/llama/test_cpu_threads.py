@@ -38,7 +38,9 @@ def test_operations_of_a_dispute_run_on_several_threads(monkeypatch):
     program, thread_ids, apply_adam = create_program(), set(), cpu._apply_adam
     expected = compute_program_digest(program)
     monkeypatch.setattr(
-        cpu, "_apply_adam", lambda *items: thread_ids.add(threading.get_ident()) or apply_adam(*items)
+        cpu,
+        "_apply_adam",
+        lambda *items: thread_ids.add(threading.get_ident()) or apply_adam(*items),
     )
     assert compute_program_digest(load_program(program.recipe, "cpu:3")) == expected
     assert len(thread_ids) > 1

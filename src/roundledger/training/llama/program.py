@@ -12,13 +12,19 @@ from numpy.typing import NDArray
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import Dataset
-from roundledger.training.graph import Operation, OperationContext, Step, get_base_name
+from roundledger.training.graph import (
+    DeferredStep,
+    Operation,
+    OperationContext,
+    Step,
+    get_base_name,
+)
 from roundledger.training.llama.builder import build_matrix_type, require_modules
 from roundledger.training.llama.calls import Symbol
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
 from roundledger.training.llama.memory import estimate_cpu_needs, select_placement
-from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
+from roundledger.training.llama.model import UPDATE_UNITS, AdamState, create_state, run_step
 from roundledger.training.llama.placement import count_threads, format_device, parse_device
 from roundledger.training.llama.tracer import Tracer
 from roundledger.training.llama.windows import (
@@ -72,6 +78,17 @@ class LlamaProgram(Program):
 
         backend = load_backend(name)
         return format_device(backend.name, backend.placement)
+
+    @classmethod
+    def list_devices(cls, name: str, core_count: int) -> list[str]:
+        """`auto` and `cuda` stand for every GPU. A CPU's executions use all `core_count` cores."""
+        require_modules("torch")
+        from roundledger.training.llama.runtime import list_gpus
+
+        name, placement = parse_device(name)
+        if not (names := list_gpus(name)):
+            names = [f"cpu:{core_count}" if name in ("auto", "cpu") and core_count > 1 else name]
+        return [cls.select_device(format_device(item, placement)) for item in names]
 
     def count_threads(self) -> int:
         return count_threads(self.device)
@@ -132,23 +149,30 @@ class LlamaProgram(Program):
         return weights
 
     def build_steps(self) -> list[Step]:
+        """Tracing a step takes 0.1 s and 4 MiB at 1.2B. All after the first have one structure."""
         recipe, dimensions = self.recipe, self.dimensions
-        inputs: Sequence[Symbol] = [
+        state: Sequence[Symbol] = [
             Symbol(get_base_name(index), ValueType((len(recipe.get_stripe_range(index)),)))
             for index in range(recipe.stripe_count)
         ]
-        steps = []
-        for index in range(dimensions.local_steps):
-            tracer = Tracer(f"step{index}", self.device)
-            if index == 0:
-                weights = tracer.convert_weights(tracer.join_values(inputs))
-                state = create_state(tracer, dimensions, weights)
-            columns = self._add_token_operations(tracer, index)
-            state = run_step(tracer, dimensions, index, state, *columns)
-            steps.append(Step(tracer.operations, partial(self._compute_step, inputs, state)))
+        steps: list[Step] = []
+        for index in range(min(2, dimensions.local_steps)):
+            inputs, (operations, state) = state, self._trace_step(index, state)
+            steps.append(Step(operations, partial(self._compute_step, inputs, state)))
+        for index in range(2, dimensions.local_steps):
             inputs = state
+            state = [Symbol(f"step{index}/{x.name.partition('/')[2]}", x.type) for x in inputs]
+            step = DeferredStep(
+                build_operations=partial(lambda *items: self._trace_step(*items)[0], index, inputs),
+                compute_fused=partial(self._compute_step, inputs, state),
+                operation_count=len(operations),
+                inputs=tuple(symbol.name for symbol in inputs),
+                output_types={symbol.name: symbol.type for symbol in state},
+                select_data=partial(self._select_windows, index),
+            )
+            steps.append(step)
         scale = UPDATE_UNITS / dimensions.learning_rate
-        return [*steps, build_encode_step(recipe, self.device, state.weights, scale)]
+        return [*steps, build_encode_step(recipe, self.device, state[0], scale)]
 
     def get_held_out_ranges(self) -> list[range]:
         return select_held_out_windows(self.dimensions)
@@ -165,6 +189,21 @@ class LlamaProgram(Program):
         stripe_bounds = (0, Dimensions(**spec.settings).parameter_count)
         return replace(self.recipe, program=spec, stripe_bounds=stripe_bounds)
 
+    def _trace_step(
+        self, index: int, inputs: Sequence[Symbol]
+    ) -> tuple[list[Operation], Sequence[Symbol]]:
+        tracer, dimensions = Tracer(f"step{index}", self.device), self.dimensions
+        if index == 0:
+            weights = tracer.convert_weights(tracer.join_values(inputs))
+            inputs = create_state(tracer, dimensions, weights)
+        columns = self._add_token_operations(tracer, index)
+        state = run_step(tracer, dimensions, index, AdamState(*inputs), *columns)
+        return tracer.operations, state
+
+    def _select_windows(self, step_index: int, round_number: int, host_index: int) -> list[range]:
+        position = step_index, round_number, host_index, self.count_earlier_steps(round_number)
+        return select_windows(self.dimensions, self.recipe.seed, *position)
+
     def _add_token_operations(self, tracer: Tracer, step_index: int) -> list[Symbol]:
         """Return the columns of input and of target tokens. They are too small to need tiles."""
         dimensions = self.dimensions
@@ -173,7 +212,7 @@ class LlamaProgram(Program):
             (),
             ValueType((dimensions.batch_size, dimensions.context_length + 1)),
             lambda context: parse_windows(dimensions, context.data),
-            partial(select_windows, dimensions, self.recipe.seed, step_index),
+            partial(self._select_windows, step_index),
         )
         inputs = (tracer.add_operation(load_windows).name,)
         column_type = build_matrix_type((dimensions.token_count, 1), np.int32)

@@ -22,17 +22,25 @@ def permute_index(key: tuple[int, ...], index: int, count: int) -> int:
 
 
 def select_windows(
-    dimensions: Dimensions, seed: int, step_index: int, round_number: int, host_index: int
+    dimensions: Dimensions,
+    seed: int,
+    step_index: int,
+    round_number: int,
+    host_index: int,
+    earlier_step_count: int | None = None,
 ) -> list[range]:
     """Return the byte ranges of one step.
 
     Slots take consecutive windows of a shuffle, and each pass over the data has a new one, so an
     absent host misses different windows every time. Hosts beyond `slot_count` have their own.
+    `earlier_step_count` is a host's steps in the earlier rounds, if `local_steps` has changed.
     """
     window_count = (dimensions.training_tokens - 1) // dimensions.context_length
     group_index, slot_index = divmod(host_index, dimensions.slot_count)
-    slot_number = (round_number - 1) * dimensions.slot_count + slot_index
-    start = (slot_number * dimensions.local_steps + step_index) * dimensions.batch_size
+    if earlier_step_count is None:
+        earlier_step_count = (round_number - 1) * dimensions.local_steps
+    first_step = earlier_step_count * dimensions.slot_count + slot_index * dimensions.local_steps
+    start = (first_step + step_index) * dimensions.batch_size
     windows = []
     for position in range(start, start + dimensions.batch_size):
         pass_index, index = divmod(position, window_count)
