@@ -21,6 +21,8 @@ LOOPBACK_HOST = "127.0.0.1"
 # A process has one event loop, which receives and relays the updates of all its stripes. Each
 # further process follows the ledger too. See journal/fixed-cost-of-a-stripe.md.
 MAX_PARAMETERS_PER_PROCESS = 320_000_000
+# One thread derives a stripe. See journal/fixed-cost-of-a-stripe.md.
+MAX_STRIPE_PARAMETERS = 80_000_000
 _HOST_NAME = re.compile(r"(?=.{1,253}$)([a-z0-9_-]{1,63}\.)*(?![0-9]+$)[a-z0-9_-]{1,63}")
 
 

@@ -1,0 +1,25 @@
+"""The referee's endpoint for outsiders, who have no key."""
+
+from roundledger.protocol.api.common import Reply
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+
+
+class FakeReport(Message, frozen=True):
+    header: Header
+    min_log_index: Unsigned = 0
+
+
+class FakeReportReply(Reply, frozen=True):
+    # False: a rate limit applies, and the sender may repeat the report later.
+    is_taken: bool
+
+
+REPORT_FAKE = Endpoint(
+    "report_fake",
+    FakeReport,
+    FakeReportReply,
+    "Ask an idle referee to re-execute a contribution. It needs no key, and is no evidence.",
+    Route(NodeRole.REFEREE, "POST", "/v1/fake-reports"),
+)
