@@ -56,8 +56,8 @@ def run_endless_self_test(*_):
     os.kill(os.getpid(), signal.SIGINT)
     threading.Event().wait()
 volunteer._locate_run = AsyncMock()
-for name in "is_built_in", "load_program", "plan_memory", "RunResources", "WeightsCache":
-    setattr(volunteer, name, Mock())
+volunteer.is_built_in = Mock()
+volunteer.Machine.load_plan = AsyncMock(return_value=Mock(programs=[None]))
 volunteer.verify_installed_program = run_endless_self_test
 main()
 """

@@ -2,28 +2,31 @@
 
 import asyncio
 import os
-import signal
+import re
 import sys
 import threading
 import traceback
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, NamedTuple
 
 import typer
+from msgspec.structs import replace
 
 from roundledger.cli.output import ExitStatus, create_retry_printer, print_error, print_report
-from roundledger.cli.participant_view import ParticipantView
-from roundledger.cli.stop_signals import STOP_SIGNALS
+from roundledger.cli.participant_view import ParticipantView, create_views
+from roundledger.cli.stop_signals import run_until_stopped
 from roundledger.client import volunteer
 from roundledger.client.auditor import ChallengeOutcome
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
-from roundledger.client.invitation import parse_invitation
+from roundledger.client.invitation import Invitation, parse_invitation
+from roundledger.client.machine import Machine
 from roundledger.client.node_urls import add_replica_url
 from roundledger.client.participant import Departure
+from roundledger.client.saved_options import VolunteerOptions, load_options, save_options
 from roundledger.client.state_directory import (
     find_latest_invitation,
     find_state_directory,
@@ -31,15 +34,15 @@ from roundledger.client.state_directory import (
     list_invitations,
 )
 from roundledger.client.succession import SuccessorReplacedError, follow_successor
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 
-_BYTES_PER_MEGABIT = 125_000
 _AUDIT_CAPACITY_PER_THREAD = 8
 _EXIT_TIMEOUT_SECONDS = 2
 RUN_PREFIX_CHARACTERS = 16
@@ -49,67 +52,89 @@ _AUDIT_RESULTS = {
     None: "differs on this machine, but the referee has not proved it false",
 }
 
-T = TypeVar("T")
 
-
-def build_limits(
-    cpu_cores: float, upload_mbit: float | None, download_mbit: float | None, cache_mib: int | None
-) -> volunteer.ResourceLimits:
-    return volunteer.ResourceLimits(
-        cpu_cores=cpu_cores,
-        upload_bytes_per_second=upload_mbit and upload_mbit * _BYTES_PER_MEGABIT,
-        download_bytes_per_second=download_mbit and download_mbit * _BYTES_PER_MEGABIT,
-        cache_bytes=cache_mib and cache_mib * MEBIBYTE,
-    )
+class _Volunteer(NamedTuple):
+    invitation: Invitation
+    directory: Path
+    is_auditor: bool
 
 
 class ParticipantRunner:
-    def __init__(
-        self,
-        token: str,
-        state_directory: Path | None,
-        limits: volunteer.ResourceLimits,
-        device: str,
-        *,
-        is_host: bool,
-        is_auditor: bool | None,
-    ) -> None:
-        """With `is_auditor` None, the participant audits if its invite has that role."""
-        self._invitation = invitation = parse_invitation(token)
-        if is_host and not invitation.invite.body.is_host:
+    def __init__(self, command: str, state_directory: Path | None, **given_options: Any) -> None:
+        """`command` is join or audit. Options that are None keep their saved or default values."""
+        if invites := given_options.pop("invites", None):
+            options = VolunteerOptions(
+                invites=_split_invites(invites), holds_all_keys=bool(state_directory)
+            )
+        else:
+            state_directory, options = load_options(state_directory, command)
+        self._options = options = options.override_fields(**given_options)
+        self._command = command
+        self._volunteers = [
+            self._create_volunteer(
+                token, state_directory if options.holds_all_keys or not index else None
+            )
+            for index, token in enumerate(options.invites)
+        ]
+        self._invitation, self._directory, _ = self._volunteers[0]
+        invitations = [item.invitation for item in self._volunteers]
+        if len({item.run_id for item in invitations}) > 1:
+            raise ConfigurationError(
+                "the invites are for different runs; start one command for each"
+            )
+        if len({item.invite.body.name for item in invitations}) < len(invitations):
+            raise ConfigurationError("an invite is given twice")
+        self._limits = options.build_limits()
+
+    def _create_volunteer(self, token: str, directory: Path | None) -> _Volunteer:
+        invitation = parse_invitation(token)
+        invite, is_host = invitation.invite.body, self._command == "join"
+        is_auditor = self._options.audit if is_host else True
+        if is_host and not invite.is_host:
             raise ConfigurationError("the invite has no host role; use `roundledger audit` with it")
-        if is_auditor and not invitation.invite.body.is_auditor:
+        if is_auditor and not invite.is_auditor:
             raise ConfigurationError(
                 "the invite has no auditor role; use `roundledger join` without --audit"
             )
-        self._directory = state_directory or find_state_directory(invitation)
-        self._limits = limits
-        self._is_host = is_host
-        self._device = device
-        self._is_auditor = invitation.invite.body.is_auditor if is_auditor is None else is_auditor
+        is_auditor = invite.is_auditor if is_auditor is None else is_auditor
+        return _Volunteer(invitation, directory or find_state_directory(invitation), is_auditor)
 
     def add_url(self, url: str) -> None:
         """Look at `url` too for the volunteer's run, or for its successor."""
-        latest = find_latest_invitation(self._directory, self._invitation)
-        add_replica_url(get_key_path(self._directory, latest).with_suffix(".urls"), url)
+        for invitation, directory, _ in self._volunteers:
+            latest = find_latest_invitation(directory, invitation)
+            add_replica_url(get_key_path(directory, latest).with_suffix(".urls"), url)
 
-    def perform_duties(self, max_audits_per_round: float | None, *, as_json: bool) -> None:
-        """Work until SIGINT, SIGTERM, a conviction or the end of the run."""
-        thread_count = self._limits.thread_count
+    def perform_duties(self, *, as_json: bool) -> None:
+        """Work until SIGINT or SIGTERM, or until every key is convicted or its run has ended."""
+        count, machine = len(self._volunteers), None
+        if count > 1:
+            machine = Machine(self._limits, self._options.device, count, self._directory)
+        views = create_views([item.invitation.invite.body.fixed_index for item in self._volunteers])
+        thread_count = self._limits.compute_share(count).thread_count
         settings = ParticipantSettings(
-            is_host=self._is_host,
-            is_auditor=self._is_auditor,
+            is_host=self._command == "join",
             audit_capacity=min(MAX_AUDIT_CAPACITY, _AUDIT_CAPACITY_PER_THREAD * thread_count),
             max_parallel_audits=thread_count,
-            max_audits_per_round=max_audits_per_round,
+            max_audits_per_round=self._options.max_audits_per_round,
         )
-        view = ParticipantView(self._invitation.invite.body.fixed_index)
+        departures: list[Departure | None] = [None] * count
+
+        async def run_participant(number: int) -> None:
+            departures[number] = await self._run_participant(
+                number, settings, views[number], machine
+            )
+
         with _open_runner(as_json) as runner:
-            with view:
-                work = partial(self._run_participant, settings, view)
-                departure = _run_until_stopped(runner, work)
-            _print_summary(view.build_report(departure), view.format_summary(departure), as_json)
-            if departure is Departure.CONVICTED:
+            with views[0]:
+                run_until_stopped(
+                    runner, lambda: run_concurrently(map(run_participant, range(count)))
+                )
+            for view, departure in zip(views, departures, strict=True):
+                _print_summary(
+                    view.build_report(departure), view.format_summary(departure), as_json
+                )
+            if Departure.CONVICTED in departures:
                 raise typer.Exit(1)
 
     def audit_contribution(
@@ -120,6 +145,8 @@ class ParticipantRunner:
         *,
         as_json: bool,
     ) -> None:
+        if len(self._volunteers) > 1:
+            raise ConfigurationError("--round and --host need exactly one invite")
         if max(round_number, host_index) > MAX_INTEGER:
             raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
         run_id, challenged_headers = self._select_run(run_prefix), []
@@ -136,7 +163,7 @@ class ParticipantRunner:
                 self._invitation,
                 self._directory,
                 limits=self._limits,
-                device=self._device,
+                device=self._options.device,
                 on_event=handle_event,
                 may_restart_process=True,
                 run_id=run_id,
@@ -148,7 +175,7 @@ class ParticipantRunner:
                 return await participant.fetch_challenge_outcome(challenged_headers[-1])
 
         with _open_runner(as_json) as runner:
-            outcome = _run_until_stopped(runner, run_audit)
+            outcome = run_until_stopped(runner, run_audit)
             _report_audit(outcome, run_id, round_number, host_index, as_json)
 
     def _select_run(self, run_prefix: str | None) -> Digest:
@@ -163,9 +190,14 @@ class ParticipantRunner:
         )
 
     async def _run_participant(
-        self, settings: ParticipantSettings, view: ParticipantView
+        self,
+        number: int,
+        settings: ParticipantSettings,
+        view: ParticipantView,
+        machine: Machine | None,
     ) -> Departure:
-        invitation, directory = self._invitation, self._directory
+        invitation, directory, is_auditor = self._volunteers[number]
+        settings = replace(settings, is_auditor=is_auditor)
 
         def show_failure(error: Exception) -> None:
             view.show_event(RequestFailed(str(error)))
@@ -177,10 +209,14 @@ class ParticipantRunner:
                     directory,
                     settings=settings,
                     limits=self._limits,
-                    device=self._device,
+                    device=self._options.device,
                     on_event=view.show_event,
                     may_restart_process=True,
+                    machine=machine,
+                    participant_number=number,
                 ) as participant:
+                    if number == 0:
+                        await self._save_options(show_failure)
                     key_path = get_key_path(
                         directory, find_latest_invitation(directory, invitation, participant.run_id)
                     )
@@ -201,6 +237,21 @@ class ParticipantRunner:
             ):
                 view.show_refused_claim()
                 return departure
+
+    async def _save_options(self, on_error: Callable[[Exception], None]) -> None:
+        """Call it after the enrollment, so that a failed start replaces no working options."""
+        try:
+            await asyncio.to_thread(save_options, self._directory, self._command, self._options)
+        except RoundledgerError as error:
+            on_error(
+                RoundledgerError(f"{error}; the next start needs the invite and options again")
+            )
+
+
+def _split_invites(words: Sequence[str]) -> tuple[str, ...]:
+    """A shell splits a pasted invite at its spaces and line breaks."""
+    first, *others = re.split(r"(?i)(?=rl[0-9]{1,4}_)", " ".join(words).replace(",", " "))
+    return tuple(others) if others and not re.search(r"\w", first) else (" ".join(words),)
 
 
 @contextmanager
@@ -226,23 +277,6 @@ def _exit_immediately(error: BaseException | None, as_json: bool) -> None:
             traceback.print_exception(error)
     finally:
         os._exit(ExitStatus.FAILURE if error else 0)
-
-
-def _run_until_stopped(runner: asyncio.Runner, work: Callable[[], Awaitable[T]]) -> T | None:
-    """Return None if SIGINT or SIGTERM arrives first."""
-
-    async def run_work() -> T:
-        task = cast(asyncio.Task[T], asyncio.current_task())
-        # Windows has no such handlers, and `runner` cancels the task at Ctrl-C.
-        if os.name == "posix":
-            for signal_number in STOP_SIGNALS:
-                asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-        return await work()
-
-    with suppress(asyncio.CancelledError, KeyboardInterrupt):
-        return runner.run(run_work())
-    return None
 
 
 def _report_audit(

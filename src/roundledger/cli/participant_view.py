@@ -3,6 +3,7 @@
 import math
 import sys
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Self, TextIO, cast
@@ -64,7 +65,8 @@ class _OptionalOutput:
 
 
 class ParticipantView:
-    def __init__(self, participant_index: ParticipantIndex | None) -> None:
+    def __init__(self, participant_index: ParticipantIndex | None, label: str = "") -> None:
+        self._label = label
         # None until the ledger has assigned it.
         self._participant_index = participant_index
         self._console = Console(
@@ -143,7 +145,9 @@ class ParticipantView:
         if self._diagnosis and (advice := self._diagnosis.observe_event(event, time.monotonic())):
             self._print_line(advice, "yellow")
         self._status.update(
-            Text.assemble(escape_text(self._activity), (f"  {self._format_totals()}", "dim"))
+            Text.assemble(
+                self._label, escape_text(self._activity), (f"  {self._format_totals()}", "dim")
+            )
         )
 
     def build_report(self, departure: Departure | None) -> dict[str, object]:
@@ -158,7 +162,7 @@ class ParticipantView:
         }
 
     def format_summary(self, departure: Departure | None) -> str:
-        return f"{_DEPARTURE_LINES[departure]} {self._format_totals()}".rstrip()
+        return f"{self._label}{_DEPARTURE_LINES[departure]} {self._format_totals()}".rstrip()
 
     def _show_progress(self, progress: ProgressChanged) -> None:
         previous, self._progress = self._progress or _INITIAL_PROGRESS, progress
@@ -209,4 +213,13 @@ class ParticipantView:
 
     def _print_line(self, message: str, style: str = "") -> None:
         timestamp = (time.strftime("%H:%M:%S  "), "dim")
-        self._console.print(Text.assemble(timestamp, (escape_text(message), style)))
+        self._console.print(Text.assemble(timestamp, self._label, (escape_text(message), style)))
+
+
+def create_views(indexes: Sequence[ParticipantIndex | None]) -> list[ParticipantView]:
+    """Return views that share the first one's status line. Enter only that one."""
+    labels = [f"invite {number + 1}: " for number in range(len(indexes))] if indexes[1:] else [""]
+    views = list(map(ParticipantView, indexes, labels))
+    for view in views:
+        view._console, view._status = views[0]._console, views[0]._status
+    return views

@@ -8,11 +8,16 @@ import typer
 from roundledger.cli.options import JsonOption
 from roundledger.protocol.errors import ConfigurationError
 
-DEFAULT_CPU_CORES = 1.0
 MAX_CPU_CORES = 64
 
-Invite = Annotated[
-    str, typer.Argument(envvar="ROUNDLEDGER_INVITE", help="The token from the run's owner.")
+Invites = Annotated[
+    list[str] | None,
+    typer.Argument(
+        envvar="ROUNDLEDGER_INVITE",
+        help="The token from the run's owner, or one for each GPU. Default: those of the last "
+        "start, with its options.",
+        show_default=False,
+    ),
 ]
 StateDirectory = Annotated[
     Path | None,
@@ -22,8 +27,10 @@ Url = Annotated[
     str | None, typer.Option(help="A replica of the run or its successor, if all have moved.")
 ]
 CpuCores = Annotated[
-    float,
-    typer.Option(min=0.01, max=MAX_CPU_CORES, help="CPU limit; 0.5 is half of one core."),
+    float | None,
+    typer.Option(
+        min=0.01, max=MAX_CPU_CORES, help="CPU limit; 0.5 is half of one core. Default: 1."
+    ),
 ]
 UploadLimit = Annotated[float | None, typer.Option(min=0.001, help="Upload limit in Mbit/s.")]
 DownloadLimit = Annotated[float | None, typer.Option(min=0.001, help="Download limit in Mbit/s.")]
@@ -32,13 +39,14 @@ CacheLimit = Annotated[
     typer.Option(min=1, help="Memory for versions of the weights. Default: up to 1024."),
 ]
 Device = Annotated[
-    str, typer.Option(help="Where to compute: cpu, cuda, cuda:1, or auto for the best present.")
+    str | None,
+    typer.Option(help="cpu, or GPUs such as cuda:0,cuda:2. Default: every GPU, or else the CPU."),
 ]
 AuditLimit = Annotated[float | None, typer.Option(help="Limit on audits per round length.")]
 
 
 def join_run(
-    invite: Invite,
+    invites: Invites = None,
     audit: Annotated[
         bool | None,
         typer.Option(
@@ -49,28 +57,36 @@ def join_run(
     ] = None,
     state_directory: StateDirectory = None,
     url: Url = None,
-    cpu_cores: CpuCores = DEFAULT_CPU_CORES,
-    device: Device = "auto",
+    cpu_cores: CpuCores = None,
+    device: Device = None,
     upload_mbit: UploadLimit = None,
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
     max_audits_per_round: AuditLimit = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Contribute an update to every round. Stop with Ctrl-C, and repeat the command to continue."""
-    from roundledger.cli.participant_runner import ParticipantRunner, build_limits
+    """Contribute an update to every round. Stop with Ctrl-C, and continue without arguments."""
+    from roundledger.cli.participant_runner import ParticipantRunner
 
-    limits = build_limits(cpu_cores, upload_mbit, download_mbit, cache_mib)
     runner = ParticipantRunner(
-        invite, state_directory, limits, device, is_host=True, is_auditor=audit
+        "join",
+        state_directory,
+        invites=invites,
+        audit=audit,
+        cpu_cores=cpu_cores,
+        device=device,
+        upload_mbit=upload_mbit,
+        download_mbit=download_mbit,
+        cache_mib=cache_mib,
+        max_audits_per_round=max_audits_per_round,
     )
     if url:
         runner.add_url(url)
-    runner.perform_duties(max_audits_per_round, as_json=as_json)
+    runner.perform_duties(as_json=as_json)
 
 
 def audit_run(
-    invite: Invite,
+    invites: Invites = None,
     round_number: Annotated[
         int | None,
         typer.Option("--round", min=1, help="With --host: audit one contribution and exit."),
@@ -82,8 +98,8 @@ def audit_run(
     ] = None,
     state_directory: StateDirectory = None,
     url: Url = None,
-    cpu_cores: CpuCores = DEFAULT_CPU_CORES,
-    device: Device = "auto",
+    cpu_cores: CpuCores = None,
+    device: Device = None,
     upload_mbit: UploadLimit = None,
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
@@ -91,21 +107,28 @@ def audit_run(
     as_json: JsonOption = False,
 ) -> None:
     """Re-execute the contributions that the ledger assigns, and challenge any that differs."""
-    from roundledger.cli.participant_runner import ParticipantRunner, build_limits
+    from roundledger.cli.participant_runner import ParticipantRunner
     from roundledger.protocol.identifiers import ParticipantIndex
 
     if (round_number is None) != (host_index is None):
         raise ConfigurationError("--round and --host must be given together")
     if run_prefix is not None and round_number is None:
         raise ConfigurationError("--run needs --round and --host")
-    limits = build_limits(cpu_cores, upload_mbit, download_mbit, cache_mib)
     runner = ParticipantRunner(
-        invite, state_directory, limits, device, is_host=False, is_auditor=True
+        "audit",
+        state_directory,
+        invites=invites,
+        cpu_cores=cpu_cores,
+        device=device,
+        upload_mbit=upload_mbit,
+        download_mbit=download_mbit,
+        cache_mib=cache_mib,
+        max_audits_per_round=max_audits_per_round,
     )
     if url:
         runner.add_url(url)
     if round_number is None or host_index is None:
-        runner.perform_duties(max_audits_per_round, as_json=as_json)
+        runner.perform_duties(as_json=as_json)
     else:
         runner.audit_contribution(
             round_number, ParticipantIndex(host_index), run_prefix, as_json=as_json

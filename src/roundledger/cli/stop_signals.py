@@ -2,8 +2,14 @@
 
 import os
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING, TypeVar, cast
+
+if TYPE_CHECKING:
+    import asyncio
+
+T = TypeVar("T")
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
@@ -19,3 +25,21 @@ def defer_stop_signals() -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def run_until_stopped(runner: "asyncio.Runner", work: Callable[[], Awaitable[T]]) -> T | None:
+    """Return None if SIGINT or SIGTERM arrives first."""
+    import asyncio
+
+    async def run_work() -> T:
+        task = cast(asyncio.Task[T], asyncio.current_task())
+        # Windows has no such handlers, and `runner` cancels the task at Ctrl-C.
+        if os.name == "posix":
+            for signal_number in STOP_SIGNALS:
+                asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+        return await work()
+
+    with suppress(asyncio.CancelledError, KeyboardInterrupt):
+        return runner.run(run_work())
+    return None

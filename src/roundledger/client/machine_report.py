@@ -18,6 +18,11 @@ class DeviceSpeed(msgspec.Struct, frozen=True):
     # Of the steps alone. None for a program without `batch_size` and `context_length`.
     tokens_per_second: float | None = None
 
+    def apply_duty_cycle(self, duty_cycle: float) -> "DeviceSpeed":
+        seconds = self.step_seconds / duty_cycle, self.fixed_seconds / duty_cycle
+        rate = self.tokens_per_second and self.tokens_per_second * duty_cycle
+        return DeviceSpeed(self.device, *seconds, rate)
+
     def compute_contribution_seconds(self, local_steps: int) -> float:
         return self.fixed_seconds + local_steps * self.step_seconds
 

@@ -1,6 +1,7 @@
 """Divides a volunteer's memory among the weights, executions and the cache."""
 
 import sys
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from roundledger.network.runtime import read_memory_limit_bytes
@@ -25,19 +26,27 @@ class MemoryBudget(NamedTuple):
     cache_bytes: int = MAX_DEFAULT_CACHE_BYTES
 
 
-def plan_memory(program: Program, thread_count: int, cache_bytes: int | None) -> MemoryBudget:
-    """Raise if not even one execution fits. Call it before `program` computes anything."""
+def plan_memory(
+    program: Program, thread_count: int, cache_bytes: int | None, others: Sequence[Program] = ()
+) -> MemoryBudget:
+    """Raise unless one execution fits for `program` and for each of the `others`, on their devices.
+
+    Call it before they compute anything. The budget's `execution_count` is that of each device.
+    """
     limit_bytes = read_memory_limit_bytes()
     weights_bytes = MIN_VERSION_COUNT * WEIGHT_BYTES * program.parameter_count
     fixed_bytes = PROCESS_BYTES + max(weights_bytes, cache_bytes or 0)
     needs = program.fit_memory()
-    spare_bytes = limit_bytes - fixed_bytes - needs.execution_bytes
+    all_needs = [needs, *(item.fit_memory() for item in others)]
+    execution_bytes = sum(item.execution_bytes for item in all_needs)
+    spare_bytes = limit_bytes - fixed_bytes - execution_bytes
     needed_bytes = max(limit_bytes - spare_bytes, PROCESS_BYTES + needs.self_test_bytes)
     if needed_bytes > limit_bytes:
         advice = "; lower --cache-mib" if (cache_bytes or 0) > weights_bytes else ""
+        devices = ",".join(item.device for item in (program, *others))
         raise ConfigurationError(
             f"this run needs {format_gib(needed_bytes)} of main memory with device "
-            f"{program.device!r}, but this machine or its container has {format_gib(limit_bytes)}"
+            f"{devices!r}, but this machine or its container has {format_gib(limit_bytes)}"
             f"{advice}"
         )
     allows_disputes = needs.dispute_bytes <= spare_bytes
@@ -46,10 +55,10 @@ def plan_memory(program: Program, thread_count: int, cache_bytes: int | None) ->
     spare_bytes -= suspended_count * needs.suspended_bytes
     extra_count = min(
         thread_count - 1,
-        needs.max_execution_count - 1,
-        spare_bytes // max(1, needs.execution_bytes),
+        *(item.max_execution_count - 1 for item in all_needs),
+        spare_bytes // max(1, execution_bytes),
     )
-    spare_bytes -= extra_count * needs.execution_bytes
+    spare_bytes -= extra_count * execution_bytes
     if cache_bytes is None:
         cache_bytes = min(MAX_DEFAULT_CACHE_BYTES, spare_bytes // CACHE_DIVISOR)
         spare_bytes -= cache_bytes

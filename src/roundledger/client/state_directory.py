@@ -48,7 +48,7 @@ def get_key_path(state_directory: Path, invitation: Invitation) -> Path:
 
 def find_state_directory(invitation: Invitation) -> Path:
     """Return the default directory that holds the key, or else the first writable one."""
-    candidates = [root / format_participant_id(invitation) for root in _iterate_default_roots()]
+    candidates = [root / format_participant_id(invitation) for root in iterate_default_roots()]
     for directory in candidates:
         if os.access(get_key_path(directory, invitation), os.F_OK):
             return directory
@@ -73,7 +73,7 @@ def find_state_home() -> Path | None:
     return None
 
 
-def _iterate_default_roots() -> Iterator[Path]:
+def iterate_default_roots() -> Iterator[Path]:
     if state_home := find_state_home():
         yield state_home
     with suppress(OSError):

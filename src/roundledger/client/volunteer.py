@@ -1,17 +1,17 @@
 """Takes part in a run from this machine: its key, its self-test and its resource limits."""
 
 import asyncio
-import math
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from roundledger.client.certificate_store import CertificateStore
 from roundledger.client.compute import ComputeEngine
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
+from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import (
     DisputeJoined,
@@ -27,7 +27,8 @@ from roundledger.client.hash_seeds import (
 )
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.key_generations import synchronize_generations
-from roundledger.client.memory_budget import MemoryBudget, plan_memory
+from roundledger.client.machine import Machine, MachinePlan
+from roundledger.client.machine import ResourceLimits as ResourceLimits
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.reinstallation import restart_when_restored, verify_restart
@@ -37,7 +38,6 @@ from roundledger.client.state_directory import (
     create_key,
     get_key_path,
     list_invitations,
-    lock_state_directory,
     read_key,
     repair_links,
     select_invitation,
@@ -49,11 +49,10 @@ from roundledger.client.succession import (
     follow_successor,
 )
 from roundledger.client.verdict_reports import VerdictReports
-from roundledger.client.weights_cache import WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import count_usable_cores, limit_loaded_thread_pools
+from roundledger.network.runtime import limit_loaded_thread_pools
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
@@ -65,34 +64,14 @@ from roundledger.protocol.signatures import SigningKey
 from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import (
+    ReleaseGuard,
     create_release_guard,
     find_outdated_import,
     has_release_changed,
-    import_release,
     verify_installed_program,
 )
-from roundledger.training.registry import is_built_in, load_program
-
-
-@dataclass(frozen=True)
-class ResourceLimits:
-    # A fraction is a duty cycle: 0.5 computes half of the time, 1.5 keeps two threads 75% busy.
-    cpu_cores: float = 1.0
-    # None: no limit.
-    upload_bytes_per_second: float | None = None
-    download_bytes_per_second: float | None = None
-    # The memory for versions of the weights. One version is always kept.
-    # None: 1 GiB, or less if the machine or its container has little memory.
-    cache_bytes: int | None = None
-
-    def __post_init__(self) -> None:
-        for name, value in vars(self).items():
-            if value is not None and not 0 < value < math.inf:
-                raise ConfigurationError(f"{name}={value} must be positive and finite")
-
-    @property
-    def thread_count(self) -> int:
-        return min(math.ceil(self.cpu_cores), count_usable_cores())
+from roundledger.training.program import Program
+from roundledger.training.registry import is_built_in
 
 
 class _Location(NamedTuple):
@@ -117,6 +96,8 @@ async def join_run(
     on_event: Callable[[ParticipantEvent], None] = lambda event: None,
     may_restart_process: bool = False,
     run_id: Digest | None = None,
+    machine: Machine | None = None,
+    participant_number: int = 0,
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
@@ -127,13 +108,16 @@ async def join_run(
 
     It joins the last successor that the volunteer has followed, unless `run_id` names another of
     its runs. If the owner replaces that successor, the block ends with `SuccessorReplacedError`.
+
+    Several calls can share one download of the weights through a `machine`, which then replaces
+    `limits` and `device`. Each has another `participant_number` below its `participant_count`.
     """
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
-    limits = limits or ResourceLimits()
+    machine = machine or Machine(limits or ResourceLimits(), device)
     limit_loaded_thread_pools()  # `ComputeEngine` counts each computation as one thread.
     with ExitStack() as lock:
-        lock.enter_context(lock_state_directory(state_directory))
+        lock.enter_context(machine.lock_directory(state_directory))
         await asyncio.to_thread(synchronize_generations, state_directory, invitation.owner_key)
         while True:
             location = await _locate_run(invitation, state_directory, run_id, on_event)
@@ -158,7 +142,7 @@ async def join_run(
                 )
             try:
                 async with verify_restart(on_event) as changed_names:
-                    resources, budget = await _prepare_resources(run, node_urls, limits, device)
+                    plan, programs = await _test_devices(run, machine, participant_number)
                     guard = await asyncio.to_thread(
                         create_release_guard, program_name, changed_names
                     )
@@ -167,6 +151,13 @@ async def join_run(
                 # A hand-over is how a run changes its program, and this may be the next release.
                 if run_id or not await _follow_handover(location, state_directory, on_event):
                     raise
+        for warning in () if participant_number else plan.warnings:
+            on_event(RequestFailed(warning))
+        resources = RunResources(run, node_urls, plan.cache)
+        resources.program, limits = programs[0], machine.participant_limits
+        settings = settings or ParticipantSettings()
+        if len(programs) > settings.max_parallel_audits:
+            settings = replace(settings, max_parallel_audits=len(programs))
         invitation, watcher = location.invitation, location.watcher
         key_path = get_key_path(state_directory, invitation)
         # The key is durable before the invite, which works only once, is redeemed for it.
@@ -178,10 +169,7 @@ async def join_run(
             if error := signing_history.read_error:
                 on_event(RequestFailed(f"{error}; it will be replaced"))
         invite_key = SigningKey(invitation.invite_key_seed)
-        thread_count = min(limits.thread_count, budget.execution_count)
-        engine = ComputeEngine(thread_count, duty_cycle=min(1, limits.cpu_cores / thread_count))
-        if guard:
-            engine.verify_environment = guard.verify_never_changed
+        runner = _create_runner(machine, plan, programs, guard)
         transport = HttpTransport(
             {},
             invitation.trust,
@@ -215,10 +203,16 @@ async def join_run(
 
         resources.certificate_store = CertificateStore(key_path.with_suffix(".certificate"))
         resources.verdict_reports = VerdictReports(run, key_path)
-        files = WeightsFiles(FileDisk(state_directory), resources)
-        await files.restore_stripes()
+        files = None
+        async with machine.start_lock:
+            if not plan.has_weights_files:
+                disk = FileDisk(machine.weights_directory or state_directory)
+                await (files := WeightsFiles(disk, resources)).restore_stripes()
+                plan.has_weights_files = True
+                lock.callback(setattr, plan, "has_weights_files", False)
         async with transport, TaskScope() as scope:
-            scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
+            if files:
+                scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
             scope.create_task(url_follower.run())
             scope.create_task(watcher.run())
             if guard and may_restart_process:
@@ -227,10 +221,10 @@ async def join_run(
                 resources,
                 build_enrollment(run, invitation.invite, invite_key, signing_key),
                 signing_key,
-                settings or ParticipantSettings(),
+                settings,
                 transport=transport,
-                engine=engine,
-                runner=ProgramRunner(resources.program, engine).limit_memory(budget),
+                engine=runner.engine,
+                runner=runner,
                 random=Random(),
                 on_event=handle_event,
                 signing_history=signing_history,
@@ -292,22 +286,30 @@ async def _follow_handover(
     )
 
 
-async def _prepare_resources(
-    run: Run, node_urls: dict[str, str], limits: ResourceLimits, device: str
-) -> tuple[RunResources, MemoryBudget]:
-    recipe = run.manifest.recipe
-    try:
-        import_release(recipe.program.name)
-        load_program(recipe)
-    except ConfigurationError as error:
-        raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error
-    program = load_program(recipe, device)
-    budget = await asyncio.to_thread(plan_memory, program, limits.thread_count, limits.cache_bytes)
-    cache = WeightsCache(recipe, budget.cache_bytes)
-    resources = RunResources(run, node_urls, cache, program.device)
+async def _test_devices(
+    run: Run, machine: Machine, participant_number: int
+) -> tuple[MachinePlan, list[Program]]:
+    plan = await machine.load_plan(run)
+    programs = plan.programs[participant_number :: machine.participant_count]
     digests = run.manifest.program_digest, run.manifest.extensions.self_test_digests
-    await asyncio.to_thread(verify_installed_program, resources.program, *digests)
-    return resources, budget
+    for program in programs:
+        async with machine.start_lock:
+            await asyncio.to_thread(verify_installed_program, program, *digests)
+    return plan, programs
+
+
+def _create_runner(
+    machine: Machine, plan: MachinePlan, programs: list[Program], guard: ReleaseGuard | None
+) -> ProgramRunner:
+    count, engines = plan.budget.execution_count, []
+    for program in programs:
+        engines.append(ComputeEngine(count, duty_cycle=machine.compute_duty_cycle(program, count)))
+        if guard:
+            engines[-1].verify_environment = guard.verify_never_changed
+    runner = ProgramRunner(programs[0], engines[0]).limit_memory(plan.budget)
+    for program, engine in zip(programs[1:], engines[1:], strict=True):
+        runner.add_device(program, engine)
+    return runner
 
 
 async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool) -> None:

@@ -20,13 +20,13 @@ from roundledger.training.registry import build_initial_weights, load_program
 DEVICE_TEST_BYTES = 2**18
 
 
-def _build_dataset() -> WholeDataset:
+def build_test_dataset() -> WholeDataset:
     return WholeDataset(create_hasher("self-test").digest(DEVICE_TEST_BYTES))
 
 
 def _build_recipe(program: Program) -> Recipe | None:
     recipe = program.get_device_test_recipe()
-    return recipe and structs.replace(recipe, seed=0, dataset=_build_dataset().spec)
+    return recipe and structs.replace(recipe, seed=0, dataset=build_test_dataset().spec)
 
 
 def has_same_device_test(first: Program, second: Program) -> bool:
@@ -45,7 +45,7 @@ def compute_test_digests(program: Program, device: str = "cpu") -> tuple[Digest,
     test_program.device = device
     weights = build_initial_weights(test_program)
     slot = Slot(RoundNumber(1), weights.digest, ParticipantIndex(0))
-    execution = execute_contribution(test_program, slot, weights, _build_dataset())
+    execution = execute_contribution(test_program, slot, weights, build_test_dataset())
     return (*execution.step_digests, execution.update_digest)
 
 
