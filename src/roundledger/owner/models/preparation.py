@@ -33,6 +33,7 @@ from roundledger.owner.models.sources import (
     read_stripe,
 )
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
+from roundledger.owner.placement import MAX_STRIPE_PARAMETERS
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import MAX_INTEGER
@@ -71,7 +72,6 @@ HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
 # Small stripes take their optimizer steps in parallel, but each costs a request per host and round.
 # See journal/fixed-cost-of-a-stripe.md.
 SMALL_STRIPE_PARAMETERS, MAX_SMALL_STRIPE_COUNT = 2**25, 8
-MAX_STRIPE_PARAMETERS = 80_000_000
 # See journal/llama-program.md.
 FINE_TUNING_RATE_SHIFT = 9
 
