@@ -22,6 +22,7 @@ from roundledger.protocol.api.disputes import (
     RefereeInstanceReply,
 )
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
+from roundledger.protocol.api.watching import REPORT_FAKE
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
@@ -39,6 +40,7 @@ from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, list_cases
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.fake_reports import FakeReports
 from roundledger.server.referee.hints import Hints
 from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
@@ -89,6 +91,9 @@ class Referee:
             context, follower, self._evaluator, self._compute_standby_delay_ms
         )
         self._hints = Hints(follower, self._job_event.set)
+        self._reports = FakeReports(
+            follower, self._evaluator, self._suspect_cases, self._job_event.set
+        )
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
         self._has_passed_self_test = False
         follower.entry_listeners.append(lambda _: self._job_event.set())
@@ -101,6 +106,7 @@ class Referee:
         self.service.bind(GET_QUESTION, judge.router.get_question)
         self.service.bind(SUBMIT_MOVE, judge.router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
         self.service.bind(SUBMIT_HINT, self._hints.submit_hint)
+        self.service.bind(REPORT_FAKE, self._reports.submit_report)
         self.service.bind(GET_REFEREE_INSTANCE, self._get_instance)
         self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)
 
@@ -113,6 +119,7 @@ class Referee:
             group.create_task(self._follower.run())
             group.create_task(self._suspect_cases.load_cases())
             await self._pass_self_test()
+            group.create_task(self._reports.run())
             group.create_task(self._confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
@@ -170,7 +177,7 @@ class Referee:
                 *self._suspect_cases,
                 *list_cases(self.state, suspected, self._hints.list_cases()),
             ]
-            self._evaluator.order_cases(cases)
+            self._evaluator.order_cases(self._reports.append_case(cases))
             self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
