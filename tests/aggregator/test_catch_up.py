@@ -3,7 +3,7 @@
 import asyncio
 
 from roundledger.protocol.encoding import encode
-from roundledger.server.aggregator.derive import deriver
+from roundledger.server.aggregator.derive.stepper import Stepper
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.loop import wait_until
 from tests.simulation.network import SimulatedTransport
@@ -49,13 +49,13 @@ async def test_a_rollback_does_not_make_a_replaced_member_replay_the_run(monkeyp
     cluster.start_node(2)
     await cluster.wait_for_history()
     await wait_until(cluster.nodes[2].is_ready)
-    advance_stripe, step_counts = deriver.advance_stripe, []
+    take_step, round_numbers = Stepper.take_step, []
 
-    def record_step(recipe, state, *arguments):
-        step_counts.append(state.step_count)
-        return advance_stripe(recipe, state, *arguments)
+    def record_step(stepper, round_number, *arguments):
+        round_numbers.append(round_number)
+        return take_step(stepper, round_number, *arguments)
 
-    monkeypatch.setattr(deriver, "advance_stripe", record_step)
+    monkeypatch.setattr(Stepper, "take_step", record_step)
     for process in cluster.processes.values():
         process.thread_delay_ms = (50, 50)
     cluster.replica.convict_participant(0)
@@ -63,4 +63,4 @@ async def test_a_rollback_does_not_make_a_replaced_member_replay_the_run(monkeyp
     await cluster.wait_until_ready()
     await cluster.fill_round()
     await cluster.close_round(vote_count=3)
-    assert sum(count < 20 for count in step_counts) <= 3
+    assert sum(number <= 20 for number in round_numbers) <= 3

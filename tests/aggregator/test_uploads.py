@@ -149,7 +149,7 @@ async def test_each_payload_is_read_once_while_its_round_becomes_final():
     await cluster.close_round(vote_count=3)
     store = cluster.nodes[0].members[0].store
     await store.ledger.synchronize()
-    store.stripe.batch_count = 2
+    store.stripe.batch_count = store.stripe.sum_batch_count = 2
     pairs = []
     async for indexes, payloads in store.iterate_payloads(await store.load_commit(1)):
         if not pairs:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from roundledger.protocol.api.reads import RoundReply
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.derive import deriver
+from roundledger.server.aggregator.derive import stepper
 from roundledger.server.aggregator.endpoints import FetchReply, RelayRequest
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.snapshot import replace_segment
@@ -29,6 +29,8 @@ def corrupt_next_result(monkeypatch, owner, name, corrupt_result):
     function = getattr(owner, name)
 
     def call_once(*arguments):
+        if getattr(owner, name) is not call_once:  # Another member had already bound the method.
+            return function(*arguments)
         monkeypatch.setattr(owner, name, function)
         return corrupt_result(function(*arguments))
 
@@ -80,7 +82,7 @@ async def test_a_payload_that_changes_after_its_verification_reaches_no_peer(mon
 async def test_a_miscomputed_delta_is_not_stored(monkeypatch):
     cluster = await Cluster().start()
     corrupt_next_result(
-        monkeypatch, deriver, "advance_stripe", lambda item: (item[0], flip_bit(item[1]), item[2])
+        monkeypatch, stepper, "Step", lambda step: step._replace(delta=flip_bit(step.delta))
     )
     await cluster.fill_round()
     await cluster.close_round(vote_count=3)

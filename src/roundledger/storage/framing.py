@@ -10,7 +10,7 @@ a damaged size is never followed and a misdirected write is detected.
 
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from xxhash import xxh3_64
@@ -45,7 +45,7 @@ class Header(NamedTuple):
         return compute_checksum((payload,)) == self.checksum
 
 
-def compute_checksum(parts: Sequence[Buffer]) -> bytes:
+def compute_checksum(parts: Iterable[Buffer]) -> bytes:
     hasher = xxh3_64()
     for part in parts:
         is_short = len(part) <= _MAX_LOCKED_SLICE_COUNT * _LOCKED_HASH_BYTES

@@ -1,6 +1,6 @@
 """An append-only file of checksummed records, addressed by offset."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import zip_longest
 from typing import NamedTuple, Self
 
@@ -9,6 +9,7 @@ from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import (
     HEADER_BYTES,
     Payload,
+    compute_checksum,
     contains_header_after_sync,
     find_header,
     frame_record,
@@ -18,6 +19,7 @@ from roundledger.storage.framing import (
 READ_AHEAD_BYTES = 1024 * 1024
 # Small, so that an unreadable sector hides few other records.
 SEARCH_BLOCK_BYTES = 4096
+STREAM_BLOCK_BYTES = 4 * 1024 * 1024
 
 
 class MissingRecordsError(DamagedRecordError):
@@ -91,6 +93,26 @@ class SegmentFile:
             if header.matches(payload):
                 return payload
         raise self._build_error(offset)
+
+    def stream_record(
+        self, offset: int, payload_bytes: int, consume: Callable[[int, bytes], object]
+    ) -> None:
+        """Pass each block of the payload at `offset`, after its offset in it, to `consume`.
+
+        Raise `DamagedRecordError`, possibly after the last block, unless the payload is intact
+        and has `payload_bytes`.
+        """
+
+        def iterate_blocks() -> Iterator[bytes]:
+            for start in range(0, payload_bytes, STREAM_BLOCK_BYTES):
+                size = min(STREAM_BLOCK_BYTES, payload_bytes - start)
+                consume(start, block := self._file.read(offset + HEADER_BYTES + start, size))
+                yield block
+
+        header = parse_header(self._file.read(offset, HEADER_BYTES), 0, offset)
+        expected = header and (header.payload_bytes, header.checksum)
+        if not expected or expected != (payload_bytes, compute_checksum(iterate_blocks())):
+            raise self._build_error(offset)
 
     def read_records(self, ranges: Sequence[range]) -> list[memoryview | None]:
         """Return the payload of the record that starts each byte range, or None if it is damaged.

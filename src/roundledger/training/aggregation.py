@@ -21,7 +21,7 @@ from roundledger.training.codecs.base import (
     Int32Array,
 )
 from roundledger.training.jit import view_read_only
-from roundledger.training.memory import allocate_array
+from roundledger.training.memory import allocate_array, copy_array, lend_array
 from roundledger.training.optimizer import (
     MAX_RESIDUAL,
     Int16Array,
@@ -58,18 +58,25 @@ def hash_weights(weights: Int32Array) -> Digest:
 class StripeState:
     """One stripe of a checkpoint. It is immutable, so versions can be shared between threads."""
 
-    def __init__(self, weights: Int32Array, optimizer: ByteArray) -> None:
-        self.weights = view_read_only(weights)
-        self._optimizer = view_read_only(optimizer)
+    def __init__(
+        self, weights: Int32Array, optimizer: ByteArray, digests: Sequence[Digest] = ()
+    ) -> None:
+        """Take over the arrays if they are writable. `digests` saves hashing them."""
+        self.weights, reclaim_weights = lend_array(weights)
+        self._optimizer, reclaim_optimizer = lend_array(optimizer)
+        # It holds no reference to this state. A caller that drops the state before the call, and
+        # does not yield in between, gets the memory of each array that nothing else refers to.
+        self.create_draft: Callable[[], StateDraft]
+        self.create_draft = lambda: StateDraft(reclaim_weights(), reclaim_optimizer())
         # The packed first and second moments and, with error feedback, the residuals.
         self.optimizer_rows = _view_optimizer_rows(self._optimizer, len(weights))
         self.step_count: int = _OPTIMIZER_HEADER.unpack_from(self._optimizer.data)[2]
-        self.weights_digest, self.optimizer_digest = map(hash_object, self.to_buffers())
+        self.weights_digest, self.optimizer_digest = digests or map(hash_object, self.to_buffers())
 
     @classmethod
     def from_weights(cls, recipe: Recipe, weights: Int32Array) -> Self:
         """Return the state before the first round. The caller must not modify `weights` later."""
-        weights = weights.astype(np.int32, casting="safe", copy=False)
+        weights = view_read_only(weights.astype(np.int32, casting="safe", copy=False))
         return cls(weights, _allocate_optimizer(recipe, len(weights)))
 
     @classmethod
@@ -85,7 +92,7 @@ class StripeState:
             optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, step_count
         )
         _view_optimizer_rows(optimizer, len(weights))[: len(rows)] = rows[:row_count]
-        return cls(weights, optimizer)
+        return cls(view_read_only(weights), optimizer)
 
     @classmethod
     def from_buffers(cls, weights_data: Buffer, optimizer_data: Buffer) -> Self:
@@ -104,7 +111,7 @@ class StripeState:
                 f"optimizer state of {len(optimizer_data)} bytes does not match "
                 f"row_count={row_count} and parameter_count={len(weights)}"
             )
-        return cls(weights, np.frombuffer(optimizer_data, np.uint8))
+        return cls(weights, view_read_only(np.frombuffer(optimizer_data, np.uint8)))
 
     def to_buffers(self) -> tuple[memoryview, memoryview]:
         """Return the weights and the optimizer state. Their digests are `hash_object` of these."""
@@ -129,14 +136,6 @@ def _allocate_optimizer(recipe: Recipe, parameter_count: int) -> ByteArray:
 
 def _view_optimizer_rows(optimizer: ByteArray, parameter_count: int) -> Int16Array:
     return optimizer[_OPTIMIZER_HEADER.size :].view("<i2").reshape(-1, parameter_count)
-
-
-class StateMemory:
-    """The memory of one future `StripeState`. Constructing it takes the page faults."""
-
-    def __init__(self, recipe: Recipe, parameter_count: int) -> None:
-        self.weights = allocate_array(parameter_count, np.int32)
-        self.optimizer = _allocate_optimizer(recipe, parameter_count)
 
 
 class StripeSum:
@@ -211,64 +210,84 @@ class StripeSum:
         return hasher.digest()
 
 
+class StateDraft:
+    """A state without digests, which steps change in place. Call `copy_shared_arrays` first."""
+
+    def __init__(self, weights: Int32Array, optimizer: ByteArray) -> None:
+        self.weights, self.optimizer = weights, optimizer
+
+    @property
+    def has_shared_arrays(self) -> bool:
+        return not (self.weights.flags.writeable and self.optimizer.flags.writeable)
+
+    def copy_shared_arrays(self) -> None:
+        if not self.weights.flags.writeable:
+            self.weights = copy_array(self.weights)
+        if not self.optimizer.flags.writeable:
+            self.optimizer = copy_array(self.optimizer)
+
+    def start_step(self, recipe: Recipe, stripe_sum: StripeSum) -> Callable[[range], bytes]:
+        """Count one step. Return a function that takes it for a range, and returns that delta.
+
+        Ranges start at multiples of `BLOCK_PARAMETERS`. Threads may take different ones at once.
+        """
+        if len(stripe_sum.totals) != len(self.weights):
+            raise ValueError(
+                f"sum has {len(stripe_sum.totals)} parameters, but state has {len(self.weights)}"
+            )
+        codec = create_codec(recipe.delta_codec)
+        if not stripe_sum.update_count:
+            return lambda parameters: bytes(codec.get_encoded_bytes(len(parameters)))
+        *format_fields, step_count = _OPTIMIZER_HEADER.unpack_from(self.optimizer.data)
+        _OPTIMIZER_HEADER.pack_into(self.optimizer.data, 0, *format_fields, step_count + 1)
+        constants = stripe_sum.update_count, step_count + 1, *scale_rates(recipe, step_count + 1)
+        optimizer_rows = _view_optimizer_rows(self.optimizer, len(self.weights))
+
+        def step_block(start: int) -> bytes:
+            block = slice(start, start + BLOCK_PARAMETERS)
+            weights, rows = self.weights[block], optimizer_rows[:, block]
+            steps = compute_steps(stripe_sum.totals[block], *constants, weights, rows[0], rows[1])
+            if recipe.optimizer.error_feedback:
+                steps += rows[2]
+            limit_steps(steps, weights)
+            payload = codec.encode(steps, norm_cap=None)
+            codec.accumulate([payload], weights)
+            if recipe.optimizer.error_feedback:
+                codec.accumulate([payload], steps, sign=-1)
+                rows[2] = steps.clip(-MAX_RESIDUAL, MAX_RESIDUAL, out=steps)
+            return payload
+
+        return lambda parameters: b"".join(map(step_block, parameters[::BLOCK_PARAMETERS]))
+
+    def to_buffers(self) -> tuple[memoryview, memoryview]:
+        return serialize_weights(self.weights), self.optimizer.data
+
+    def to_state(self, digests: Sequence[Digest] = ()) -> StripeState:
+        """The draft must not be used afterwards."""
+        return StripeState(self.weights, self.optimizer, digests)
+
+
+def create_owned_state(create_state: Callable[[], StripeState]) -> StripeState:
+    """Copy the arrays that the new state has borrowed, so that its first step need not."""
+    state = create_state()
+    digests, create_draft = (state.weights_digest, state.optimizer_digest), state.create_draft
+    del state
+    draft = create_draft()
+    del create_draft  # Each borrowed array is then freed as soon as it is copied.
+    draft.copy_shared_arrays()
+    return draft.to_state(digests)
+
+
 def advance_stripe(
-    recipe: Recipe, state: StripeState, stripe_sum: StripeSum, memory: StateMemory | None = None
+    recipe: Recipe, state: StripeState, stripe_sum: StripeSum
 ) -> tuple[StripeState, bytes, StripeResult]:
-    """Return the next state, the encoded delta and their digests.
-
-    The next state takes over `memory`. No other argument is modified.
-    """
-    if len(stripe_sum.totals) != len(state.weights):
-        raise ValueError(
-            f"sum has {len(stripe_sum.totals)} parameters, but state has {len(state.weights)}"
-        )
-    if stripe_sum.update_count:
-        memory = memory or StateMemory(recipe, len(state.weights))
-        state, delta = _step_optimizer(recipe, state, stripe_sum, memory)
-    else:
-        delta = bytes(create_codec(recipe.delta_codec).get_encoded_bytes(len(state.weights)))
-    result = StripeResult(
-        stripe_sum.compute_digest(),
-        hash_object(delta),
-        state.weights_digest,
-        state.optimizer_digest,
-    )
-    return state, delta, result
-
-
-def _step_optimizer(
-    recipe: Recipe, state: StripeState, stripe_sum: StripeSum, memory: StateMemory
-) -> tuple[StripeState, bytes]:
-    codec = create_codec(recipe.delta_codec)
-    step_number = state.step_count + 1
-    weights, optimizer = memory.weights, memory.optimizer
-    optimizer_rows = _view_optimizer_rows(optimizer, len(weights))
-    header = OPTIMIZER_FORMAT_VERSION, len(optimizer_rows), step_number
-    _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, *header)
-    rates = scale_rates(recipe, step_number)
-    delta_blocks = []
-    for block, _ in codec.iterate_blocks(len(weights)):
-        block_weights, rows = weights[block], optimizer_rows[:, block]
-        block_weights[:], rows[:] = state.weights[block], state.optimizer_rows[:, block]
-        steps = compute_steps(
-            stripe_sum.totals[block],
-            stripe_sum.update_count,
-            step_number,
-            *rates,
-            block_weights,
-            rows[0],
-            rows[1],
-        )
-        if recipe.optimizer.error_feedback:
-            steps += rows[2]
-        limit_steps(steps, block_weights)
-        payload = codec.encode(steps, norm_cap=None)
-        codec.accumulate([payload], block_weights)
-        if recipe.optimizer.error_feedback:
-            codec.accumulate([payload], steps, sign=-1)
-            rows[2] = steps.clip(-MAX_RESIDUAL, MAX_RESIDUAL, out=steps)
-        delta_blocks.append(payload)
-    return StripeState(weights, optimizer), b"".join(delta_blocks)
+    """Return the next state, the encoded delta and their digests. No argument is modified."""
+    draft = state.create_draft()
+    draft.copy_shared_arrays()
+    delta = draft.start_step(recipe, stripe_sum)(range(len(draft.weights)))
+    state = draft.to_state()
+    digests = hash_object(delta), state.weights_digest, state.optimizer_digest
+    return state, delta, StripeResult(stripe_sum.compute_digest(), *digests)
 
 
 def apply_delta(recipe: Recipe, weights: Int32Array, payload: Buffer, sign: int = 1) -> Int32Array:

@@ -1,12 +1,13 @@
-"""Recycles the memory of stripe-sized arrays.
+"""Recycles the memory of stripe-sized arrays, and lends them to readers.
 
-Every round replaces each of them by another of the same size. The C allocator returns such blocks
+Every round replaces some of them by others of the same size. The C allocator returns such blocks
 to the kernel, and faulting them in again can cost more than the arithmetic that fills them. See
 journal/real-size.md.
 """
 
 import weakref
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,6 +38,30 @@ def allocate_array(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
     array = np.frombuffer(block.data, dtype, count)
     weakref.finalize(array, _release_block, block)
     return array
+
+
+def copy_array(array: NDArray[Scalar]) -> NDArray[Scalar]:
+    copy = allocate_array(len(array), array.dtype.type)
+    np.copyto(copy, array)
+    return copy
+
+
+def lend_array(array: NDArray[Scalar]) -> tuple[NDArray[Scalar], Callable[[], NDArray[Scalar]]]:
+    """Return a read-only view of a contiguous vector, and a function that reclaims it.
+
+    That function returns `array` once the view and all slices and buffers of it are gone, and until
+    then the view. A reader's reference is thus its lease, and it never sees a change.
+    """
+    # Its base is a memoryview, so NumPy makes `view` the base of every further view.
+    view = np.frombuffer(array.data.toreadonly(), array.dtype)
+    get_view = weakref.ref(view)
+    return view, lambda: array if (lent := get_view()) is None else lent
+
+
+def free_spare_blocks() -> None:
+    """Return the unused blocks to the kernel. Call it while the usual arrays are allocated."""
+    for spare_blocks in list(_spare_blocks.values()):
+        spare_blocks.clear()
 
 
 def _release_block(block: NDArray[np.uint8]) -> None:

@@ -99,7 +99,7 @@ class GroupMember:
         transfer = StateTransfer(store, states, peers, pacer)
         self.deriver = deriver = Deriver(store, states, sums, transfer, pacer, context.problems)
         self.statistics = StatisticsProvider(
-            store, states, deriver, sums, pacer, shared.measurement_permits
+            store, deriver, sums, pacer, shared.measurement_permits
         )
 
         self.guard = guard = LedgerGuard(store, context.problems)
@@ -227,6 +227,7 @@ class GroupMember:
             "damaged_files_total": self.store.damage_count,
             "wrong_values_total": self.store.wrong_value_count,
             "result_mismatches_total": self.deriver.mismatch_count,
+            "state_copies_total": self.deriver.stepper.copy_count,
             "fetched_updates_total": self._restorer.fetched_count,
             "reexecuted_updates_total": self._restorer.reexecuted_count,
             "rebuild_deltas_total": self.weights.applied_delta_count,

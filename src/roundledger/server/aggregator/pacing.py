@@ -18,6 +18,8 @@ MAX_DISTRIBUTION_ROUND_FRACTION = 1 / 10
 # long, and until this share of a round has passed at the latest.
 QUIET_INTERVAL_MS = 500
 MAX_DELAY_ROUND_FRACTION = 1 / 5
+# Half of a process's threads.
+MAX_DERIVATION_THREAD_COUNT = 16
 
 
 class BulkPacer:
@@ -32,8 +34,11 @@ class BulkPacer:
         )
         self._transfer_count = self._urgent_count = 0
         self._urgent_end_ms = -math.inf
-        # More optimizer steps at once would starve the event loop, and each allocates a state.
-        self.derivation_permits = asyncio.Semaphore(max(1, core_count - 1))
+        # More threads would starve the event loop.
+        thread_count = min(max(1, core_count - 1), MAX_DERIVATION_THREAD_COUNT)
+        self.derivation_permits = asyncio.Semaphore(thread_count)
+        # Summing a round again takes the memory of one more sum, beside that of the open round.
+        self.resum_permits = asyncio.Semaphore(max(1, len(stripes) // 2))
         self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
 

@@ -62,7 +62,10 @@ class Reporter:
     async def _watch_disk(self) -> NoReturn:
         while True:
             await asyncio.sleep(self._settings.report_interval_ms / 1000)
+            had_space = self._space.can_open_round()
             await self._space.measure_disk()
+            if had_space != self._space.can_open_round():
+                self._changes.notify()
 
     def _has_slow_writes(self, now_ms: int) -> bool:
         round_ms = self._ledger.state.policy.round_ms

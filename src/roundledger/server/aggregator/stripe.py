@@ -6,7 +6,7 @@ from typing import TypeVar
 from msgspec.structs import astuple
 
 from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.digests import DIGEST_BYTES
+from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import MEBIBYTE, Buffer, Record, Unsigned
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
@@ -31,6 +31,10 @@ class StripeCommit(Record, frozen=True):
     update_count: Unsigned
     result: StripeResult
 
+    @property
+    def state_digests(self) -> tuple[Digest, Digest]:
+        return self.result.weights, self.result.optimizer
+
     def contradicts(self, other: "StripeCommit") -> bool:
         """Return whether `other` is of another history. One wrong value changes only one digest."""
         pairs = zip(astuple(self.result), astuple(other.result), strict=True)
@@ -51,20 +55,28 @@ class Stripe(StripeSizes):
         self.recipe = manifest.recipe
         self.settings = settings
         self.directory = f"stripe-{index}"
-        # The number of payloads that are read, summed or sent at a time.
+        # The number of payloads that are read or sent at a time.
         self.batch_count = max(1, min(MAX_BATCH_COUNT, MAX_TRANSFER_BYTES // self.payload_bytes))
+        # Adding a batch reads and writes all totals, however sparse its payloads are. Such a batch
+        # therefore has up to one byte per parameter.
+        self.sparse_batch_count = min(MAX_BATCH_COUNT, self.parameter_count // self.payload_bytes)
+        self.sum_batch_count = max(self.batch_count, self.sparse_batch_count)
         # The number of stripes that share this process.
         self.held_stripe_count = held_stripe_count
         self.cache_bytes = settings.cache_bytes // (CACHE_COUNT * held_stripe_count)
+        # Such a stripe keeps no earlier state for rollbacks, so each step changes it in place.
+        self.holds_one_state = self.count_cacheable(self.state_bytes) == 1
         self._initial_checkpoint = manifest.initial_checkpoint
 
     def count_cacheable(self, object_bytes: int) -> int:
         """Return the capacity of one of this stripe's caches, which is at least one object."""
         return max(1, min(MAX_CACHED_OBJECT_COUNT, self.cache_bytes // object_bytes))
 
-    def split_batches(self, items: Sequence[ItemT]) -> Iterator[Sequence[ItemT]]:
-        for start in range(0, len(items), self.batch_count):
-            yield items[start : start + self.batch_count]
+    def split_batches(
+        self, items: Sequence[ItemT], batch_count: int | None = None
+    ) -> Iterator[Sequence[ItemT]]:
+        count = batch_count or self.batch_count
+        return (items[start : start + count] for start in range(0, len(items), count))
 
     def list_batch_ranges(self, commit: StripeCommit) -> list[tuple[int, int]]:
         """Return the start and stop of each batch within a round's concatenated payloads."""

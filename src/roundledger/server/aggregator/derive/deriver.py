@@ -1,12 +1,15 @@
 """Keeps one stripe's checkpoint at the ledger's head, and computes the sealed rounds' results.
 
 A commit, a restart and a rollback all leave the newest state in memory behind the head or
-absent, and `reconcile` closes that gap in the same way each time.
+absent, and `reconcile` closes that gap in the same way each time. A large stripe's state is
+advanced in place, unless something refers to it, so no frame here keeps a parent during a step.
+See journal/step-in-place.md.
 """
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import SealResult
 from roundledger.protocol.digests import Digest
@@ -18,16 +21,24 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.derive.stepper import Stepper
 from roundledger.server.aggregator.pacing import BulkPacer
-from roundledger.server.aggregator.store.states import HeldState, StateStore
+from roundledger.server.aggregator.store.states import HeldState, SnapshotKey, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.training.aggregation import StateMemory, StripeSum, advance_stripe
+from roundledger.training.aggregation import StateDraft, StripeSum
+from roundledger.training.memory import free_spare_blocks
 
 # How long a read waits for this member to compute a round that a majority has committed.
 DERIVATION_WAIT_MS = 500
+# A new member may need the head's state before a majority can commit the next round. That state is
+# rebuilt once a result has waited for this share of a round, and this multiple of its derivation.
+STALL_ROUND_FRACTION = 1 / 4
+STALL_DERIVATION_MULTIPLE = 10
+# A replay hashes the state after at most this many rounds.
+MAX_UNHASHED_ROUNDS = 8
 
 
 class Deriver:
@@ -48,12 +59,18 @@ class Deriver:
         self._transfer = transfer
         self._pacer = pacer
         self._problems = problems
-        # Allocated while a round is open, which takes page faults off the path to its commit.
-        self._next_memory: StateMemory | None = None
+        self.stepper = Stepper(store, pacer)
         # The results of consecutive sealed rounds, until their commits confirm them.
         self._unconfirmed: list[StripeCommit] = []
         # The states of the last of those, as far as the cache has room.
         self.candidates: list[HeldState] = []
+        # The commit whose state a running step has taken from the cache.
+        self._taken_commit: StripeCommit | None = None
+        # The round number and the digest of a delta whose state is being hashed.
+        self._early_deltas: list[tuple[int, Digest]] = []
+        self._stall_timer: asyncio.TimerHandle | None = None
+        self._is_stalled = False
+        self._may_skip_hashes = True
         self._needs_recomputation = False
         # From the start, or from a replay's wait for repair, until the head is reached.
         self.is_rebuilding = True
@@ -64,11 +81,23 @@ class Deriver:
         if self._unconfirmed and not self._ledger.is_abandoned(self._unconfirmed[-1]):
             return self._unconfirmed[0].round_number - 1
         newest = self._states.get_newest()
-        return newest.round_number if newest else -1
+        commit = newest.commit if newest else self._taken_commit
+        return commit.round_number if commit and not self._ledger.is_abandoned(commit) else -1
+
+    def list_states(self) -> list[HeldState]:
+        """Return the states in memory, oldest first, including those that await their commits."""
+        return [*self._states.list_cached(), *self.candidates]
 
     def list_uncommitted_deltas(self) -> list[tuple[int, Digest]]:
         """Return the round numbers and digests of the deltas that await their commits."""
-        return [(commit.round_number, commit.result.delta) for commit in self._unconfirmed]
+        deltas = [(commit.round_number, commit.result.delta) for commit in self._unconfirmed]
+        return deltas + self._early_deltas
+
+    async def wait_for_state(self, timeout_ms: int) -> None:
+        """Wait until a committed state is in memory, if a step has taken the only one."""
+        await self._store.changes.wait_until(
+            lambda: self._states.list_cached() or self.get_derived_round() < 0, timeout_ms
+        )
 
     async def wait_for_commit(self, commit: StripeCommit) -> None:
         """Wait briefly for the state of `commit`, if this member has yet to compute it."""
@@ -102,26 +131,27 @@ class Deriver:
     async def reconcile(self) -> None:
         """Take one step. A step that makes progress notifies the store, which causes the next."""
         await self._confirm_results()
-        state = self._ledger.state
-        newest = self.candidates[-1] if self.candidates else self._states.get_newest()
+        state, newest = self._ledger.state, self._get_newest_commit()
         self._sums.release_running_sums(min(self.get_derived_round(), state.head_round))
         if newest is None or newest.round_number < state.head_round:
             with self._pacer.prioritize_delta():
                 await self._catch_up(newest)
             return
         self._transfer.record_progress()
+        self._may_skip_hashes = True
         if self.is_rebuilding:
             self.is_rebuilding = False
             self._store.changes.notify()
         round_ = state.rounds.get(RoundNumber(newest.round_number + 1))
-        if round_ and round_.seal_index is not None:
+        awaits_commit = bool(self._unconfirmed) and not self.candidates
+        if round_ and round_.seal_index is not None and not awaits_commit:
             with self._pacer.prioritize_delta():
                 await self._prepare_candidate(newest, round_, round_.seal_index)
             return
+        if self._is_stalled and self.candidates and not self._states.list_cached():
+            self.candidates = []  # Their results stay, and their commits are replayed.
+            self._store.changes.notify()
         for round_ in state.open_rounds:
-            if round_.contribution_count and not (self._next_memory or self.candidates):
-                sizes = self._stripe.recipe, self._stripe.parameter_count
-                self._next_memory = await asyncio.to_thread(StateMemory, *sizes)
             # A round that a rollback left nearly complete takes no memory until its turn.
             if not round_.has_roster or round_ is state.current_round:
                 await self._sums.add_arrivals(round_)
@@ -144,7 +174,7 @@ class Deriver:
         """Return the verified state of the committed round after `parent`."""
         commit = await self._store.load_commit(parent.round_number + 1)
         stripe_sum = stripe_sum or await self._sums.load_sum(commit)
-        held = await self._advance(parent, commit.seal_index, stripe_sum)
+        held = await self._advance(parent.state.create_draft(), commit, stripe_sum)
         if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
             raise UnavailableError(f"round {commit.round_number} was abandoned meanwhile")
         if held.commit != commit:
@@ -156,7 +186,7 @@ class Deriver:
         self, parent: HeldState, commit: StripeCommit, stripe_sum: StripeSum
     ) -> HeldState:
         """Store the delta of an abandoned commit, and return its verified state."""
-        held = await self._advance(parent, commit.seal_index, stripe_sum)
+        held = await self._advance(parent.state.create_draft(), commit, stripe_sum)
         if held.commit != commit:
             raise VerificationError(f"seal_index={commit.seal_index} differs from its commit")
         await self._store_delta(commit)
@@ -207,28 +237,65 @@ class Deriver:
                 await self._sums.discard_sum(commit.round_number)
             await self._states.verify_cached_states()
 
-    async def _prepare_candidate(self, parent: HeldState, round_: Round, seal_index: int) -> None:
-        if stripe_sum := await self._sums.finish_sum(round_):
-            held = await self._advance(parent, seal_index, stripe_sum)
-            max_count = self._stripe.count_cacheable(self._stripe.state_bytes)
-            self.candidates = [*self.candidates, held][-max_count:]
-            self._unconfirmed.append(held.commit)
+    def _get_newest_commit(self) -> StripeCommit | None:
+        newest = self.candidates[-1] if self.candidates else self._states.get_newest()
+        return newest.commit if newest else None
+
+    def _take_newest(self, expected: StripeCommit) -> StateDraft:
+        if self._get_newest_commit() != expected:
+            raise UnavailableError(f"the state of round {expected.round_number} was discarded")
+        if not self.candidates:
+            self._taken_commit = expected
+            return self._states.take_newest()
+        create_draft = self.candidates[-1].state.create_draft
+        if self._stripe.holds_one_state:
+            self.candidates = []
+        return create_draft()
+
+    async def _prepare_candidate(
+        self, parent: StripeCommit, round_: Round, seal_index: int
+    ) -> None:
+        number, start_ms = round_.round_number, get_monotonic_ms()
+        is_resummed = self._stripe.holds_one_state and number in self._states.sums.seal_indexes
+        async with self._pacer.resum_permits if is_resummed else nullcontext():
+            stripe_sum = await self._sums.finish_sum(round_)
+            if stripe_sum is None or self._ledger.is_abandoned(SnapshotKey(number, seal_index)):
+                return
+            step = await self.stepper.take_step(number, self._take_newest(parent), stripe_sum)
+            self._early_deltas = [(number, step.delta_digest)]
             self._store.changes.notify()
+            held = await self.stepper.hash_step(step, seal_index)
+        if not is_resummed:
+            self._sums.latest = held.commit, stripe_sum
+            if self._stripe.holds_one_state:
+                free_spare_blocks()  # Every stripe of the process has its sum now.
+        max_count = self._stripe.count_cacheable(self._stripe.state_bytes)
+        self.candidates = [*self.candidates, held][-max_count:]
+        self._unconfirmed.append(held.commit)
+        self._early_deltas, self._taken_commit = [], None
+        self._restart_stall_timer(get_monotonic_ms() - start_ms)
+        self._store.changes.notify()
+
+    def _restart_stall_timer(self, derivation_ms: int) -> None:
+        def record_stall() -> None:
+            self._is_stalled = True
+            if self.candidates:
+                self._store.changes.notify()
+
+        if self._stall_timer:
+            self._stall_timer.cancel()
+        round_ms, self._is_stalled = self._ledger.state.policy.round_ms, False
+        delay_ms = max(STALL_ROUND_FRACTION * round_ms, STALL_DERIVATION_MULTIPLE * derivation_ms)
+        self._stall_timer = asyncio.get_running_loop().call_later(delay_ms / 1000, record_stall)
 
     async def _advance(
-        self, parent: HeldState, seal_index: int, stripe_sum: StripeSum
+        self, draft: StateDraft, commit: StripeCommit, stripe_sum: StripeSum
     ) -> HeldState:
-        memory, self._next_memory = self._next_memory, None
-        schedules = self._ledger.state.list_schedules(parent.round_number + 1)
-        recipe = self._stripe.recipe.append_schedules(schedules)
-        async with self._pacer.derivation_permits:
-            state, delta, result = await asyncio.to_thread(
-                advance_stripe, recipe, parent.state, stripe_sum, memory
-            )
-        commit = StripeCommit(parent.round_number + 1, seal_index, stripe_sum.update_count, result)
-        self._store.deltas.put(result.delta, delta)
-        self._sums.latest = commit, stripe_sum
-        return HeldState(commit, state)
+        """Return this member's own result for the round and seal of `commit`."""
+        step = await self.stepper.take_step(commit.round_number, draft, stripe_sum)
+        held = await self.stepper.hash_step(step, commit.seal_index)
+        self._sums.latest = held.commit, stripe_sum
+        return held
 
     async def _store_delta(self, commit: StripeCommit) -> bool:
         """Make a delta durable. Return False if it is neither on the disk nor in the cache."""
@@ -246,27 +313,68 @@ class Deriver:
             with suppress(RequestError, VerificationError):  # Repair copies it instead.
                 await self._store_delta(commit)
 
-    async def _catch_up(self, newest: HeldState | None) -> None:
-        """Copy the head's state, or else replay one round and consider the copy again."""
-        head_round = self._ledger.state.head_round
+    async def _catch_up(self, newest: StripeCommit | None) -> None:
+        """Copy the head's state, or else replay a few rounds and consider the copy again."""
+        head_round, self._taken_commit = self._ledger.state.head_round, None
         start_round = newest.round_number if newest else self._states.get_snapshot_round()
         if await self._transfer.is_preferable(start_round):
             with suppress(RequestError):
                 self._add_newest(await self._transfer.copy_head_state())
                 return
-        if newest is None:
+        is_next = newest is not None and newest.round_number + 1 == head_round
+        if self._stripe.holds_one_state and self._may_skip_hashes and not is_next:
+            self._may_skip_hashes = False  # After any failure, each round is verified by itself.
+            async with self._pacer.resum_permits:
+                with suppress(DamagedRecordError):
+                    self._may_skip_hashes = await self._replay_unhashed(newest)
+            self._store.changes.notify()
+        elif newest is None:
             self._states.add_newest(await self._states.load_nearest(head_round))
         else:
             await self._replay_round(newest)
 
-    async def _replay_round(self, parent: HeldState) -> None:
+    async def _replay_unhashed(self, newest: StripeCommit | None) -> bool:
+        """Replay up to `MAX_UNHASHED_ROUNDS`, hash the state once, and return whether it is right.
+
+        Nothing can read the state meanwhile, and each delta is compared with its commit.
+        """
+        store, ledger = self._store, self._ledger
+        if newest:
+            commit, draft = newest, None
+        elif rewound := await self._states.rewind_abandoned():
+            commit, draft = rewound
+        else:
+            self._states.add_newest(await self._states.load_nearest(ledger.state.head_round))
+            return True
+        for _ in range(min(MAX_UNHASHED_ROUNDS, ledger.state.head_round - commit.round_number)):
+            next_commit = await store.load_commit(commit.round_number + 1)
+            if (stripe_sum := await self._sum_committed_round(next_commit)) is None:
+                break
+            draft, commit = draft or self._take_newest(commit), next_commit
+            step = await self.stepper.take_step(commit.round_number, draft, stripe_sum)
+            if step.delta_digest != commit.result.delta:
+                return False
+            del step, stripe_sum  # Their memory serves the next sum.
+            await self._store_committed_delta(commit)
+            if await self._transfer.is_preferable(commit.round_number):
+                break
+        if (
+            draft is None
+            or not (held := await self.stepper.hash_state(draft, commit)).matches_commit()
+        ):
+            return False
+        self._add_newest(held)
+        return True
+
+    async def _replay_round(self, parent: StripeCommit) -> None:
         commit = await self._store.load_commit(parent.round_number + 1)
         if (stripe_sum := await self._sum_committed_round(commit)) is None:
             self.is_rebuilding = True
             await self._transfer.wait_for_repair(commit.round_number)
             return
-        held = await self._advance(parent, commit.seal_index, stripe_sum)
-        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
+        held = await self._advance(self._take_newest(parent), commit, stripe_sum)
+        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent):
+            self._store.changes.notify()
             return
         if held.commit != commit:
             await self._discard_inputs(held.commit, commit)
@@ -290,6 +398,7 @@ class Deriver:
 
     def _add_newest(self, held: HeldState) -> None:
         self._states.add_newest(held)
+        self._taken_commit = None
         self._transfer.record_progress()
         if held.round_number >= self._ledger.state.head_round:
             self._problems.clear_problem("result_mismatch", subject=self._stripe.directory)

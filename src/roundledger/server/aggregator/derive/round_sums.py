@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
@@ -23,6 +24,9 @@ from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.training.aggregation import StripeSum
 
+# For this share of a round, a large stripe's sum waits for the memory of the previous one.
+MAX_MEMORY_WAIT_ROUND_FRACTION = 1 / 3
+
 
 class RoundSums:
     def __init__(
@@ -39,15 +43,19 @@ class RoundSums:
         self.latest: tuple[StripeCommit, StripeSum] | None = None
 
     async def add_arrivals(self, round_: Round) -> None:
-        await (await self._obtain_running_sum(round_)).add_arrivals()
+        ledger = self._store.ledger
+        max_wait_ms = MAX_MEMORY_WAIT_ROUND_FRACTION * ledger.state.policy.round_ms
+        is_early = get_monotonic_ms() < ledger.round_closed_ms + max_wait_ms
+        if not (self.latest and self._store.stripe.holds_one_state and is_early):
+            await (await self._obtain_running_sum(round_)).add_arrivals()
 
     async def finish_sum(self, round_: Round) -> StripeSum | None:
         """Return the sum of a sealed, non-final round, or None while updates are missing."""
-        digests = round_.list_update_digests()
-        if digests and not self._store.holds_updates(round_):
+        self.latest = None  # Its memory serves the next sum.
+        if round_.contribution_count and not self._store.holds_updates(round_):
             await self.add_arrivals(round_)
             return None
-        self.latest = None  # Its memory serves the next sum.
+        digests = round_.list_update_digests()
         stripe_sum = await (await self._obtain_running_sum(round_)).correct(digests)
         del self._running_sums[round_.round_number]
         return stripe_sum
@@ -94,8 +102,13 @@ class RoundSums:
             self.latest = None
 
     def _awaits_screens(self, round_number: int) -> bool:
-        round_ = self._store.ledger.state.rounds.get(RoundNumber(round_number))
-        return round_ is not None and not (round_.commit and round_.audits.is_screened)
+        """Only the screens of a sampled round read its sum."""
+        state = self._store.ledger.state
+        if (round_ := state.rounds.get(RoundNumber(round_number))) is None:
+            return False
+        return not (
+            round_.commit and (round_.audits.is_screened or is_fully_audited(state, round_))
+        )
 
     def _find_unstored_commit(self) -> StripeCommit | None:
         store, stripe, newest = self._store, self._store.stripe, self._states.get_newest()

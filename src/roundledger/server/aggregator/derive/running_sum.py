@@ -4,8 +4,11 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
+from roundledger.concurrency import compute_by_size
 from roundledger.ledger.state import Round
+from roundledger.planning.intervals import compute_remaining_ms
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -13,9 +16,10 @@ from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StripeSum
 
-# Adding a batch reads and writes all totals, however sparse its payloads are. They therefore wait
-# until they have one byte for this many parameters. Dense payloads never wait.
-MAX_PARAMETERS_PER_BATCH_BYTE = 3
+# In this last share of a round, a batch waits for only this share of its payloads, because the
+# commit waits for all that remain at the seal.
+LATE_ROUND_FRACTION = 1 / 30
+LATE_BATCH_FRACTION = 1 / 4
 
 # Adds the payloads of these update digests to the sum.
 AddBatch = Callable[[StripeSum, Sequence[Digest], Sequence[Buffer]], Awaitable[None]]
@@ -33,21 +37,21 @@ class RunningSum:
     ) -> None:
         """Take over the totals of `start`, the sum of an earlier seal of the round."""
         self._store = store
-        self._stripe = stripe = store.stripe
+        self._stripe = store.stripe
         self._add_batch = add_batch
         self._keeps_payloads = keeps_payloads
         self.round_number = round_.round_number
         self.base_digest = round_.base_digest
-        self._sum = start.stripe_sum if start else StripeSum(stripe.recipe, stripe.index)
+        self._sum = start.stripe_sum if start else None
         self._digests = start.update_digests if start else Counter()
         self._arrival_count = len(self._list_arrivals()) if start else 0
-        min_batch_bytes = stripe.parameter_count // MAX_PARAMETERS_PER_BATCH_BYTE
-        self._min_batch_count = min(stripe.batch_count, min_batch_bytes // stripe.payload_bytes)
 
     async def add_arrivals(self) -> None:
         """Add stored updates, on the assumption that the ledger will accept them."""
-        arrivals = self._list_arrivals()
-        if len(arrivals) - self._arrival_count < self._min_batch_count:
+        arrivals, state = self._list_arrivals(), self._store.ledger.state
+        is_late = compute_remaining_ms(state) < LATE_ROUND_FRACTION * state.policy.round_ms
+        min_count = self._stripe.sparse_batch_count * (LATE_BATCH_FRACTION if is_late else 1)
+        if len(arrivals) - self._arrival_count < min_count:
             return
         digests, self._arrival_count = arrivals[self._arrival_count :], len(arrivals)
         with suppress(DamagedRecordError):  # `correct` adds them once they are repaired.
@@ -57,16 +61,24 @@ class RunningSum:
         """Return the sum of exactly `sealed_digests`."""
         stripe, sealed = self._stripe, Counter(sealed_digests)
         if sealed.items() == self._digests.items():  # Much faster than the differences below.
-            return self._sum
+            return await self._obtain_sum()
         try:
             for batch in stripe.split_batches(list((self._digests - sealed).elements())):
                 payloads = await self._store.rounds.read(self.round_number, batch)
-                await asyncio.to_thread(self._sum.subtract_payloads, payloads)
+                await asyncio.to_thread((await self._obtain_sum()).subtract_payloads, payloads)
                 self._digests.subtract(batch)
         except DamagedRecordError:
             # Only accepted updates are repaired, so this one can never be subtracted.
-            self._sum, self._digests = StripeSum(stripe.recipe, stripe.index), Counter()
+            self._sum, self._digests = None, Counter()
         await self._add_updates(list((sealed - self._digests).elements()))
+        return await self._obtain_sum()
+
+    async def _obtain_sum(self) -> StripeSum:
+        """Allocate late, when the previous round's sum has usually released its memory."""
+        if self._sum is None:
+            stripe = self._stripe
+            create_sum = partial(StripeSum, stripe.recipe, stripe.index)
+            self._sum = await compute_by_size(stripe.weights_bytes, create_sum)
         return self._sum
 
     def _list_arrivals(self) -> Sequence[Digest]:
@@ -77,5 +89,5 @@ class RunningSum:
         is_last_use = not (self._keeps_payloads and store.count_cacheable_updates())
         for batch in store.split_cached_first(digests, lambda digest: digest):
             payloads = await store.rounds.load_payloads(number, batch, is_last_use=is_last_use)
-            await self._add_batch(self._sum, batch, payloads)
+            await self._add_batch(await self._obtain_sum(), batch, payloads)
             self._digests.update(batch)

@@ -22,7 +22,7 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.store.states import HeldState, StateStore
+from roundledger.server.aggregator.store.states import HeldState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
@@ -52,14 +52,12 @@ class StatisticsProvider:
     def __init__(
         self,
         store: StripeStore,
-        states: StateStore,
         deriver: Deriver,
         sums: RoundSums,
         pacer: BulkPacer,
         permits: asyncio.Semaphore,
     ) -> None:
         self._store = store
-        self._states = states
         self._sums = sums
         self._deriver = deriver
         self._pacer = pacer
@@ -75,7 +73,7 @@ class StatisticsProvider:
 
     def _find_nearest_state(self, round_number: int) -> HeldState:
         """The optimizer's denominators change slowly, so no state is rebuilt for them."""
-        if not (cached := self._states.list_cached()):
+        if not (cached := self._deriver.list_states()):
             raise UnavailableError(f"stripe {self._store.stripe.index} has no state in memory")
         return min(cached, key=lambda held: abs(held.round_number - round_number))
 

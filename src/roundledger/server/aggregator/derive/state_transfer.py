@@ -15,7 +15,7 @@ from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.training.aggregation import StripeState
+from roundledger.training.aggregation import StripeState, create_owned_state
 
 # Each missing round costs several round trips, however small it is.
 MAX_MISSING_ROUNDS = 64
@@ -138,10 +138,13 @@ class StateTransfer:
         return await peers.try_members(peers.rotate_peers(store.stripe.index + 1), copy_state)
 
     async def _download_state(self, name: str, commit: StripeCommit) -> StripeState:
-        number, result = commit.round_number, commit.result
-        weights = await self._peers.download_object(number, result.weights, name)
-        optimizer = await self._peers.download_object(number, result.optimizer, name)
-        return await asyncio.to_thread(StripeState.from_buffers, weights, optimizer)
+        parts = [
+            await self._peers.download_object(commit.round_number, digest, name)
+            for digest in commit.state_digests
+        ]
+        return await asyncio.to_thread(
+            create_owned_state, lambda: StripeState.from_buffers(parts.pop(0), parts.pop())
+        )
 
     async def _estimate_missing_bytes(self, round_number: int) -> int:
         store, state = self._store, self._store.ledger.state

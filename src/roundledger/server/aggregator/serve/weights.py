@@ -21,6 +21,7 @@ from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.caching import SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
+from roundledger.training.memory import copy_array
 
 # This applies to the whole process, and leaves worker threads free for the open round.
 MAX_CONCURRENT_AUDIT_REBUILDS = 2
@@ -100,7 +101,7 @@ class WeightsBuilder:
 
     def list_states(self) -> list[HeldState]:
         """Return the states in memory, newest first, including those that await their commits."""
-        return [*self._states.list_cached(), *self._deriver.candidates][::-1]
+        return self._deriver.list_states()[::-1]
 
     def find_weights(self, digest: Digest) -> Int32Array | None:
         for held in self.list_states():
@@ -129,6 +130,7 @@ class WeightsBuilder:
     async def reconcile_files(self) -> None:
         """Store the weights of regularly spaced final rounds, which bounds every walk."""
         store, stored = self._store, self._weights.stored_rounds
+        self._weights.evict_idle_weights()
         interval = store.stripe.weights_interval_rounds
         due_rounds = range(interval, store.ledger.require_final_round() + 1, interval)
         if len(stored) < len(due_rounds):
@@ -188,7 +190,8 @@ class WeightsBuilder:
         """Return a new array with the weights of a round of the current lineage."""
         store, start = self._store, await self._load_nearest(round_number)
         start_round = start.commit.round_number
-        values = await asyncio.to_thread(start.values.copy)
+        values = await asyncio.to_thread(copy_array, start.values)
+        del start  # The next step would have to copy a state that it refers to.
         for number in range(start_round + 1, round_number + 1):
             await self._apply_delta(values, await store.load_commit(number), sign=1)
         for number in range(start_round, round_number, -1):
@@ -197,6 +200,7 @@ class WeightsBuilder:
 
     async def _load_nearest(self, round_number: int) -> RoundWeights:
         store = self._store
+        await self._deriver.wait_for_state(MAX_REPLY_DELAY_MS)
         cached = {
             start.commit.round_number: start
             for start in (

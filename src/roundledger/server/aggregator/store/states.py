@@ -9,20 +9,27 @@ import re
 from contextlib import suppress
 from typing import NamedTuple
 
+import numpy as np
+
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT
-from roundledger.server.aggregator.store.records import decode_stored
+from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.storage.segment import SegmentFile
-from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
-from roundledger.training.aggregation import InitialStripeSource, StripeState, build_initial_state
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX
+from roundledger.training.aggregation import (
+    InitialStripeSource,
+    StateDraft,
+    StripeState,
+    build_initial_state,
+    create_owned_state,
+)
+from roundledger.training.memory import allocate_array
 
 # A snapshot is due when replay would cover this many rounds, or read this multiple of its size.
 SNAPSHOT_INTERVAL_ROUNDS = 32
@@ -39,13 +46,11 @@ class HeldState(NamedTuple):
         return self.commit.round_number
 
     def matches_commit(self) -> bool:
-        result, state = self.commit.result, self.state
-        return (state.weights_digest, state.optimizer_digest) == (result.weights, result.optimizer)
+        return (self.state.weights_digest, self.state.optimizer_digest) == self.commit.state_digests
 
     def is_intact(self) -> bool:
         """Like `matches_commit`, but hash the state again."""
-        digests = tuple(map(hash_object, self.state.to_buffers()))
-        return digests == (self.commit.result.weights, self.commit.result.optimizer)
+        return tuple(map(hash_object, self.state.to_buffers())) == self.commit.state_digests
 
 
 class SnapshotKey(NamedTuple):
@@ -68,6 +73,8 @@ class StateStore:
         # In order of round number.
         self._cached: list[HeldState] = []
         self._cached_epoch = 0
+        # The only state in memory when a rollback abandoned it, until `rewind_abandoned` takes it.
+        self._abandoned: HeldState | None = None
         self._snapshots: set[SnapshotKey] = set()
         self._write_lock = asyncio.Lock()
         self.sums = SumStore(store)
@@ -97,7 +104,10 @@ class StateStore:
         ledger = self._store.ledger
         if self._cached_epoch != ledger.state.epoch:
             self._cached_epoch = ledger.state.epoch
-            self._cached = [held for held in self._cached if not ledger.is_abandoned(held.commit)]
+            kept = [held for held in self._cached if not ledger.is_abandoned(held.commit)]
+            if self._stripe.holds_one_state and self._cached and not kept:
+                self._abandoned = self._cached[-1]
+            self._cached = kept
         return self._cached
 
     def get_newest(self) -> HeldState | None:
@@ -115,14 +125,52 @@ class StateStore:
                 if first_round <= held.round_number < newest.round_number
             ]
             self._cached = [*older, newest][-stripe.count_cacheable(stripe.state_bytes) :]
+            self._abandoned = None
         self._store.changes.notify()
+
+    def take_newest(self) -> StateDraft:
+        """Return a draft of the newest state. If that saves a copy, remove the state from memory.
+
+        The disk must then be able to rebuild it, in case the next round is never committed.
+        """
+        cached = self.list_cached()
+        create_draft = cached[-1].state.create_draft
+        if self._stripe.holds_one_state and self.can_rebuild(cached[-1].round_number):
+            self._cached = cached = []
+        return create_draft()
+
+    async def rewind_abandoned(self) -> tuple[StripeCommit, StateDraft] | None:
+        """Return the newest snapshot's state, unverified, in the memory of an abandoned state.
+
+        Subtracting deltas restores the weights, which halves what is read from the disk.
+        """
+        store, keys = self._store, self.list_snapshots()
+        if not (keys and self._abandoned):
+            self._abandoned = None
+            return None
+        commit, create_draft = self._abandoned.commit, self._abandoned.state.create_draft
+        self._abandoned = None
+        draft = create_draft()
+        await asyncio.to_thread(draft.copy_shared_arrays)
+        branch = list(map(self._stripe.extract_commit, store.ledger.list_abandoned_branch(commit)))
+        numbers = range(keys[-1].round_number + 1, commit.round_number - len(branch) + 1)
+        commits = [await store.load_commit(number) for number in numbers] + branch
+        for batch in self._stripe.split_batches(commits):
+            deltas = [
+                await store.load_delta(item.round_number, item.result.delta) for item in batch
+            ]
+            await asyncio.to_thread(self._stripe.delta_codec.accumulate, deltas, draft.weights, -1)
+        targets = None, draft.optimizer.data
+        await asyncio.to_thread(self._get_file(keys[-1]).read_state, targets)
+        return await store.load_commit(keys[-1].round_number), draft
 
     def clear_cache(self) -> None:
         self._cached = []
 
     async def verify_cached_states(self) -> None:
         for held in self.list_cached():
-            if not (await self._matches_ledger(held) and await asyncio.to_thread(held.is_intact)):
+            is_current = await self._matches_ledger(held.commit)
+            if not (is_current and await asyncio.to_thread(held.is_intact)):
                 self._store.wrong_value_count += not self._store.ledger.is_abandoned(held.commit)
                 self._cached = [other for other in self._cached if other is not held]
                 self._store.changes.notify()
@@ -168,13 +216,19 @@ class StateStore:
         """Return a verified snapshot. A damaged one is deleted, and None is returned."""
         with suppress(DamagedRecordError):
             held = await asyncio.to_thread(self._read_snapshot, key)
-            if await self._matches_ledger(held):
+            if held.matches_commit() and await self._matches_ledger(held.commit):
                 return held
-        if key in self.list_snapshots():
-            self._store.damage_count += 1
-            await self._delete_snapshot(key)
-            self._store.catalog.record_gap(key.round_number)
+        await self._discard_damaged(key)
         return None
+
+    async def check_snapshot(self, key: SnapshotKey) -> None:
+        """Like `load_snapshot`, without the memory of a state."""
+        with suppress(DamagedRecordError):
+            if await self._matches_ledger(
+                await asyncio.to_thread(self._get_file(key).verify_state)
+            ):
+                return
+        await self._discard_damaged(key)
 
     async def reconcile_snapshots(self) -> None:
         current = self.list_snapshots()
@@ -188,13 +242,14 @@ class StateStore:
                 await self._store_newest()
 
     async def store_snapshot(self, held: HeldState) -> None:
-        if not await self._matches_ledger(held):
+        if not await self._matches_ledger(held.commit):
             await self.verify_cached_states()
             return
         key = SnapshotKey(held.round_number, held.commit.seal_index)
         async with self._write_lock:
             if key not in self._snapshots:
-                await asyncio.to_thread(self._write_snapshot, key, held)
+                write_state = self._get_file(key).write_state
+                await asyncio.to_thread(write_state, held.commit, held.state.to_buffers())
                 self._snapshots.add(key)
         self._store.changes.notify()
 
@@ -204,9 +259,9 @@ class StateStore:
             return
         await self.store_snapshot(newest)
 
-    async def _matches_ledger(self, held: HeldState) -> bool:
+    async def _matches_ledger(self, commit: StripeCommit) -> bool:
         with suppress(NotFoundError):
-            return held.commit == await self._store.load_commit(held.round_number)
+            return commit == await self._store.load_commit(commit.round_number)
         return False
 
     def _is_snapshot_due(self) -> bool:
@@ -226,30 +281,34 @@ class StateStore:
             or self._store.archive is not None
         )
 
-    def _format_name(self, key: SnapshotKey) -> str:
-        return f"{self._directory}/{key.round_number:010}-{key.seal_index}.state"
+    def _get_file(self, key: SnapshotKey) -> SnapshotFile:
+        name = f"{self._directory}/{key.round_number:010}-{key.seal_index}.state"
+        return SnapshotFile(self._store.disk, name, self._stripe)
+
+    async def _discard_damaged(self, key: SnapshotKey) -> None:
+        if key in self.list_snapshots():
+            self._store.damage_count += 1
+            await self._delete_snapshot(key)
+            self._store.catalog.record_gap(key.round_number)
 
     async def _delete_snapshot(self, key: SnapshotKey) -> None:
         self._snapshots.discard(key)
-        await asyncio.to_thread(self._store.disk.delete_file, self._format_name(key))
-
-    def _write_snapshot(self, key: SnapshotKey, held: HeldState) -> None:
-        with replace_segment(self._store.disk, self._format_name(key), is_cached=False) as segment:
-            segment.append([encode(held.commit), *held.state.to_buffers()])
+        await asyncio.to_thread(self._store.disk.delete_file, self._get_file(key).name)
 
     def _read_snapshot(self, key: SnapshotKey) -> HeldState:
-        with SegmentFile(self._store.disk, self._format_name(key), is_cached=False) as segment:
-            match [record.payload for record in segment.scan()]:
-                case [bytes(commit), bytes(weights), bytes(optimizer)]:
-                    state = StripeState.from_buffers(weights, optimizer)
-                    held = HeldState(decode_stored(commit, StripeCommit), state)
-                    if held.matches_commit():
-                        return held
-        raise DamagedRecordError(f"{segment.name} is damaged")
+        stripe = self._stripe
+        draft = StateDraft(
+            allocate_array(stripe.parameter_count, np.int32),
+            allocate_array(stripe.state_bytes - stripe.weights_bytes, np.uint8),
+        )
+        commit = self._get_file(key).read_state(draft.to_buffers())
+        return HeldState(commit, draft.to_state())
 
     def _create_initial_state(self) -> HeldState:
         stripe = self._stripe
-        state = build_initial_state(stripe.recipe, self._load_initial_weights(stripe.index))
+        state = create_owned_state(
+            lambda: build_initial_state(stripe.recipe, self._load_initial_weights(stripe.index))
+        )
         held = HeldState(stripe.extract_commit(None), state)
         if not held.matches_commit():
             raise ConfigurationError(

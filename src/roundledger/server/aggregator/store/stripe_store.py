@@ -62,7 +62,9 @@ class StripeStore:
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = StripeChanges(lambda: compute_routine_delay_ms(ledger.state))
         self.catalog = RoundCatalog(self.changes.notify)
-        min_recent_count = MIN_RECENT_BATCH_COUNT * stripe.batch_count
+        min_recent_count = max(
+            MIN_RECENT_BATCH_COUNT * stripe.batch_count, 2 * stripe.sum_batch_count
+        )
         self.rounds = RoundStore(
             disk,
             f"{stripe.directory}/open",
@@ -117,7 +119,8 @@ class StripeStore:
         uncached: list[ItemT] = []
         for item in items:
             (cached if self.rounds.is_cached(get_digest(item)) else uncached).append(item)
-        return filter(None, (cached, *self.stripe.split_batches(uncached)))
+        batches = self.stripe.split_batches(uncached, self.stripe.sum_batch_count)
+        return filter(None, (cached, *batches))
 
     def holds_updates(self, round_: Round) -> bool:
         """Return whether `round_` is sealed and all of its updates are on this disk."""

@@ -17,6 +17,8 @@ from roundledger.storage.snapshot import TEMPORARY_SUFFIX, read_snapshot, write_
 from roundledger.training.aggregation import deserialize_weights, serialize_weights
 from roundledger.training.codecs.base import Int32Array
 
+# Weights that exceed the cache's share by themselves stay for this long after their last read.
+OVERSIZE_IDLE_MS = 20_000
 _FILE_NAME = re.compile(r"([0-9]+)\.weights")
 
 
@@ -60,6 +62,12 @@ class WeightsStore:
     def find_next_evicted(self) -> RoundWeights | None:
         cached = self.list_cached()
         return cached[0] if len(cached) == self._max_cached_count else None
+
+    def evict_idle_weights(self) -> None:
+        if self._store.stripe.weights_bytes > self._store.stripe.cache_bytes:
+            for cached in self.list_cached():
+                if cached.last_read_ms + OVERSIZE_IDLE_MS < get_monotonic_ms():
+                    self._cached.discard(cached.commit.result.weights)
 
     async def verify_cached_weights(self) -> None:
         for cached in self.list_cached():

@@ -1,0 +1,83 @@
+"""Takes one stripe's optimizer steps and hashes their results, on several threads."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+from roundledger.concurrency import compute_by_size, run_concurrently
+from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.digests import Digest, hash_object
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.store.states import HeldState
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.training.aggregation import StateDraft, StripeSum
+from roundledger.training.codecs.base import BLOCK_PARAMETERS
+
+ResultT = TypeVar("ResultT")
+
+# One thread steps this many parameters at a time, in about 50 ms.
+PART_PARAMETERS = 128 * BLOCK_PARAMETERS
+
+
+class Step(NamedTuple):
+    """A round whose delta exists, and whose state has yet to be hashed."""
+
+    round_number: int
+    draft: StateDraft
+    stripe_sum: StripeSum
+    delta: bytes
+    delta_digest: Digest
+
+
+class Stepper:
+    def __init__(self, store: StripeStore, pacer: BulkPacer) -> None:
+        self._store = store
+        self._pacer = pacer
+        # The steps that began with a copy, because their parent was cached or being read.
+        self.copy_count = 0
+
+    async def take_step(self, round_number: int, draft: StateDraft, stripe_sum: StripeSum) -> Step:
+        """Advance `draft` to that round, and put the delta into the store's cache."""
+        stripe = self._store.stripe
+        recipe = stripe.recipe.append_schedules(
+            self._store.ledger.state.list_schedules(round_number)
+        )
+        if draft.has_shared_arrays:
+            self.copy_count += 1
+            await self._run_job(draft.copy_shared_arrays)
+        step_range, parameters = draft.start_step(recipe, stripe_sum), range(stripe.parameter_count)
+        parts = await run_concurrently(
+            self._run_job(partial(step_range, parameters[start : start + PART_PARAMETERS]))
+            for start in parameters[::PART_PARAMETERS]
+        )
+
+        def join_parts() -> Step:
+            delta = b"".join(parts)
+            return Step(round_number, draft, stripe_sum, delta, hash_object(delta))
+
+        step = await compute_by_size(stripe.delta_bytes, join_parts)
+        self._store.deltas.put(step.delta_digest, step.delta)
+        return step
+
+    async def hash_step(self, step: Step, seal_index: int) -> HeldState:
+        aggregate, *digests = await self._hash_draft(step.draft, step.stripe_sum.compute_digest)
+        result = StripeResult(aggregate, step.delta_digest, *digests)
+        commit = StripeCommit(step.round_number, seal_index, step.stripe_sum.update_count, result)
+        self._store.deltas.put(step.delta_digest, step.delta)  # Reads may have displaced it.
+        return HeldState(commit, step.draft.to_state(digests))
+
+    async def hash_state(self, draft: StateDraft, commit: StripeCommit) -> HeldState:
+        """The caller checks `matches_commit`."""
+        return HeldState(commit, draft.to_state(await self._hash_draft(draft)))
+
+    async def _hash_draft(self, draft: StateDraft, *jobs: Callable[[], Digest]) -> list[Digest]:
+        """Return the results of `jobs`, and then the digests of the state."""
+        all_jobs: list[Callable[[], Digest]] = [*jobs, *(partial(hash_object, buffer) for buffer in draft.to_buffers())]
+        return await run_concurrently(self._run_job(job) for job in all_jobs)
+
+    async def _run_job(self, job: Callable[[], ResultT]) -> ResultT:
+        """Permits go to the earliest waiter, so all stripes' deltas precede their hashes."""
+        async with self._pacer.derivation_permits:
+            return await asyncio.to_thread(job)

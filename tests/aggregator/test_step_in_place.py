@@ -1,0 +1,147 @@
+"""A stripe whose cache holds one state advances it in place, and no reader sees it change."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.server.aggregator.derive import stepper
+from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
+from roundledger.storage import segment
+from roundledger.training import aggregation
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation.loop import wait_until
+
+
+def get_member(cluster, index=0):
+    return cluster.nodes[index].members[0]
+
+
+def get_addresses(cluster):
+    state = get_member(cluster).states.get_newest().state
+    return state.weights.ctypes.data, state.optimizer_rows.ctypes.data
+
+
+async def run_derived_rounds(cluster, round_count, *, is_finalized=False):
+    for _ in range(round_count):
+        await cluster.run_rounds(1, is_finalized=is_finalized)
+        await asyncio.sleep(0.5)
+
+
+def record_calls(monkeypatch, owner, name):
+    function, calls = getattr(owner, name), []
+
+    def record_call(*arguments):
+        calls.append(arguments)
+        return function(*arguments)
+
+    monkeypatch.setattr(owner, name, record_call)
+    return calls
+
+
+@run_simulated
+async def test_steps_in_parts_keep_the_memory_and_give_the_reference_results(monkeypatch):
+    monkeypatch.setattr(aggregation, "BLOCK_PARAMETERS", CHUNK_PARAMETERS)
+    monkeypatch.setattr(stepper, "PART_PARAMETERS", 2 * CHUNK_PARAMETERS)
+    cluster = await Cluster(parameter_count=5 * CHUNK_PARAMETERS + 9, cache_bytes=1).start()
+    addresses = get_addresses(cluster)
+    await run_derived_rounds(cluster, 4)
+    assert get_addresses(cluster) == addresses
+    assert [cluster.get_metric(index, "state_copies_total") for index in cluster.indexes] == [0] * 3
+
+
+@run_simulated
+async def test_a_range_that_is_being_sent_keeps_its_bytes():
+    cluster = await Cluster(cache_bytes=1).start()
+    await run_derived_rounds(cluster, 1)
+    digest = cluster.state.head_commit.results[0].weights
+    reply = await get_member(cluster).downloads.get_weights(ObjectRead(0, 1, digest))
+    addresses = get_addresses(cluster)
+    await run_derived_rounds(cluster, 2)
+    assert hash_object(reply.data) == digest
+    assert [new == old for new, old in zip(get_addresses(cluster), addresses, strict=True)] == [
+        False,
+        True,
+    ]
+
+
+@run_simulated
+async def test_the_head_is_served_and_copied_while_the_next_commit_stalls():
+    cluster = await Cluster(cache_bytes=1, archive=create_archive()).start()
+    await run_derived_rounds(cluster, 3, is_finalized=True)
+    await cluster.fill_round()
+    await asyncio.sleep(0.5)
+    for index in 1, 2:
+        cluster.crash_node(index)
+    cluster.replica.seal_round()
+    member = get_member(cluster)
+    await wait_until(lambda: member.deriver.candidates)
+    assert member.states.get_newest() is None
+    assert member.deriver.get_derived_round() == 3
+    results = member.deriver.list_seal_results()
+    await asyncio.sleep(cluster.state.policy.round_ms / 1000)
+    assert [held.round_number for held in member.deriver.list_states()] == [3]
+    assert member.deriver.list_seal_results() == results != []
+    digest = cluster.state.head_commit.results[0].weights
+    assert (
+        hash_object((await cluster.call(0, GET_WEIGHTS, ObjectRead(0, 3, digest))).data) == digest
+    )
+    cluster.disks[1].wipe()
+    cluster.start_node(1)
+    await cluster.close_round()
+    await cluster.run_rounds(1)
+
+
+@run_simulated
+async def test_a_state_that_the_disk_cannot_rebuild_stays_until_the_commit():
+    cluster = await Cluster(cache_bytes=1).start()
+    await run_derived_rounds(cluster, 2)
+    await cluster.fill_round()
+    member = get_member(cluster)
+    member.states.can_rebuild = lambda round_number: False
+    cluster.replica.seal_round()
+    await wait_until(lambda: member.deriver.candidates)
+    assert [held.is_intact() for held in member.states.list_cached()] == [True]
+
+
+@pytest.mark.parametrize("is_corrupted", [False, True])
+@run_simulated
+async def test_a_rollback_keeps_the_weights_and_hashes_once(monkeypatch, is_corrupted):
+    monkeypatch.setattr(segment, "STREAM_BLOCK_BYTES", 1000)
+    cluster = await Cluster(12, stripe_groups=((0,),), cache_bytes=1).start()
+    states = get_member(cluster).states
+    await run_derived_rounds(cluster, 2, is_finalized=True)
+    assert [key.round_number for key in states.list_snapshots()] == [2]
+    states._is_snapshot_due = lambda: False
+    await run_derived_rounds(cluster, 3, is_finalized=True)
+    await run_derived_rounds(cluster, 2)
+    if is_corrupted:
+        memory = states.get_newest().state.weights.base.obj
+        memory[np.argmin(np.abs(memory))] ^= 1
+    reads = record_calls(monkeypatch, SnapshotFile, "read_state")
+    hashes = record_calls(monkeypatch, stepper.Stepper, "_hash_draft")
+    cluster.replica.convict_participant(0)
+    await wait_until(lambda: states.get_newest() and states.get_newest().round_number == 5)
+    assert states.get_newest().is_intact()
+    reads_weights = [targets[0] is not None for _, targets in reads]
+    assert (reads_weights, len(hashes)) == (([False, True], 4) if is_corrupted else ([False], 1))
+    await cluster.run_rounds(2)
+
+
+@run_simulated
+async def test_a_snapshot_is_checked_without_loading_it(monkeypatch):
+    monkeypatch.setattr(segment, "STREAM_BLOCK_BYTES", 1000)
+    cluster = await Cluster(12).start()
+    await run_derived_rounds(cluster, 2)
+    states = get_member(cluster).states
+    [key] = states.list_snapshots()
+    await states.check_snapshot(key)
+    assert states.list_snapshots() == [key]
+    held = await states.load_snapshot(key)
+    weights, optimizer = held.state.to_buffers()
+    states._get_file(key).write_state(held.commit, [weights, bytes(len(optimizer))])
+    await states.check_snapshot(key)
+    assert cluster.get_metric(0, "damaged_files_total") == 1
