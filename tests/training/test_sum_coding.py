@@ -1,6 +1,9 @@
 """Compact sums are lossless and canonical, and no input crashes their decoder."""
 
+import io
+from bisect import bisect_right
 from contextlib import suppress
+from itertools import accumulate
 
 import numpy as np
 import pytest
@@ -38,7 +41,7 @@ def build_clipped_totals(count=COUNT):
         (build_clipped_totals(), 0.6),
         (build_clipped_totals().astype(np.int64), 0.6),
         (build_clipped_totals(2**20 + 3), 0.6),
-        (np.zeros(COUNT, np.int32), 0.01),
+        (np.zeros(COUNT, np.int32), 0.011),
         (np.full(COUNT, -(2**20), np.int32), 4),
         (np.random.default_rng(0).integers(-(2**31), 2**31, COUNT).astype(np.int32), 4),
         (np.full(COUNT, 2**40), 8),
@@ -55,7 +58,30 @@ def test_a_sum_is_restored_exactly(totals, max_bytes_per_total):
 def test_the_bytes_never_change():
     """Stored sums, and those of the other members of a group, are compared by their bytes."""
     data = encode_sum(build_sum(build_clipped_totals())[1])
-    assert hash_object(data).hex()[:16] == "9c06701f02ba4886"
+    assert hash_object(data).hex()[:16] == "2f14a32f79afbda3"
+
+
+def test_a_plain_decoder_follows_the_documented_layout():
+    totals = build_clipped_totals(5000)
+    stream = io.BytesIO(encode_sum(build_sum(totals)[1]))
+
+    def read_list(type_name, count):
+        return np.frombuffer(stream.read(count * int(type_name[-1])), type_name).tolist()
+
+    assert stream.read(4) == b"sum\x01"
+    value_count, word_count, escape_count = read_list("<u4", 3)
+    values, frequencies = read_list("<i4", value_count), read_list("<u2", value_count)
+    states, words = read_list("<u8", 64), read_list("<u4", word_count)
+    escapes, starts, decoded = read_list("<i4", escape_count), [0, *accumulate(frequencies)], []
+    frequencies.append(2**16 - starts[-1])
+    for index in range(5056):
+        quotient, slot = divmod(states[index % 64], 2**16)
+        symbol = bisect_right(starts, slot) - 1
+        state = frequencies[symbol] * quotient + slot - starts[symbol]
+        states[index % 64] = state if state >= 2**20 else state << 32 | words.pop(0)
+        decoded.append(values[symbol] if symbol < value_count else escapes.pop(0))
+    assert decoded == [*totals, *[0] * 56]
+    assert (states, words, escapes, stream.read()) == ([2**20] * 64, [], [], b"")
 
 
 def test_a_compact_sum_never_has_the_size_of_a_plain_one(monkeypatch):

@@ -141,13 +141,14 @@ def _view_optimizer_rows(optimizer: ByteArray, parameter_count: int) -> Int16Arr
 class StripeSum:
     """The exact sum of validated update payloads. One thread at a time may use it."""
 
-    def __init__(self, recipe: Recipe, stripe_index: int) -> None:
+    def __init__(self, recipe: Recipe, stripe_index: int, *, is_zeroed: bool = True) -> None:
         self._codec = create_codec(recipe.update_codec)
         max_value = min(recipe.norm_cap * math.isqrt(CHUNK_PARAMETERS), 2 * MAX_MAGNITUDE)
         self._max_int32_count = np.iinfo(np.int32).max // max_value
         parameter_count = len(recipe.get_stripe_range(stripe_index))
         self.totals: Accumulator = allocate_array(parameter_count, np.int32)
-        self.totals.fill(0)
+        if is_zeroed:
+            self.totals.fill(0)
         self.update_count = 0
 
     @classmethod
@@ -155,7 +156,7 @@ class StripeSum:
         cls, recipe: Recipe, stripe_index: int, data: Buffer, update_count: int
     ) -> Self:
         """Invert `to_buffer`. The caller compares the sum's digest with the ledger."""
-        stripe_sum = cls(recipe, stripe_index)
+        stripe_sum = cls(recipe, stripe_index, is_zeroed=False)
         width, remainder = divmod(len(data), len(stripe_sum.totals))
         if remainder or width not in TOTAL_WIDTHS:
             raise DecodingError(
@@ -169,11 +170,14 @@ class StripeSum:
         stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
         return stripe_sum
 
+    def compute_width(self) -> int:
+        """Return the smallest of `TOTAL_WIDTHS` that holds every total."""
+        magnitude = max(-int(self.totals.min()), int(self.totals.max()))
+        return np.min_scalar_type(-magnitude - 1).itemsize
+
     def to_buffer(self) -> memoryview:
         """Return the totals as little-endian integers of the smallest width that holds them."""
-        magnitude = max(-int(self.totals.min()), int(self.totals.max()))
-        width = np.min_scalar_type(-magnitude - 1).itemsize
-        return self.totals.astype(f"<i{width}", copy=False).view(np.uint8).data
+        return self.totals.astype(f"<i{self.compute_width()}", copy=False).view(np.uint8).data
 
     def add_payloads(self, payloads: Sequence[Buffer]) -> None:
         """Add payloads that passed `Codec.validate` under the recipe's norm cap.

@@ -3,7 +3,7 @@
 Sparse updates are mostly clipped to one scale, so a block of totals has few distinct values. Each
 block has its own table of them, and is coded with interleaved rANS. A compression library would
 give other bytes in another release, and the members of a group compare theirs.
-See journal/compact-sums.md, and docs/storage.md for the layout.
+See journal/compact-sums.md and journal/vector-sum-code.md, and docs/storage.md for the layout.
 """
 
 import struct
@@ -18,19 +18,33 @@ from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import TOTAL_WIDTHS, StripeSum
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.jit import jit, view_read_only
+from roundledger.training.intrinsics import (
+    MASK_BITS,
+    count_ones,
+    count_trailing_zeros,
+    get_address,
+    mask_greater,
+    prefer_wide_vectors,
+)
+from roundledger.training.jit import jit, jit_inline, view_read_only
 
 # All of these are part of the stored format.
 MAGIC = b"sum\x01"
 BLOCK_TOTALS = 2**20
 # A value of at least this magnitude is escaped: stored as it is, after the coded words.
 _VALUE_LIMIT = 2**18
+# The table entry of a rarer value is larger than its escapes.
+_MIN_TABLE_COUNT = 3
 _PRECISION_BITS = 16
 _SLOT_COUNT = 1 << _PRECISION_BITS
-_LANE_COUNT = 4
-_MIN_STATE = 1 << 31
+_LANE_COUNT = MASK_BITS
+# A state stays below 2 ** 52, so the encoder divides it exactly in float64.
+_MIN_STATE = 1 << 20
 # The numbers of table values, of 32-bit words and of escaped values.
 _BLOCK_HEADER = struct.Struct("<III")
+
+# Stands for the escape among the values of a table, and exceeds all of them.
+_ESCAPE_VALUE = 2**31 - 1
 
 _Words = NDArray[np.uint32]
 _States = NDArray[np.uint64]
@@ -39,11 +53,9 @@ _States = NDArray[np.uint64]
 def encode_sum(stripe_sum: StripeSum) -> Buffer:
     """Return the compact form, or `to_buffer` if that is smaller. Their sizes tell them apart."""
     totals = stripe_sum.totals
-    magnitude = max(-int(totals.min()), int(totals.max()))
-    width = np.min_scalar_type(-magnitude - 1).itemsize
-    if width <= np.dtype(np.int32).itemsize:
+    if totals.dtype == np.int32 or stripe_sum.compute_width() <= np.dtype(np.int32).itemsize:
         data = _encode_totals(totals.astype(np.int32, copy=False))
-        if len(data) + 1 < width * len(totals):
+        if len(data) + 1 < len(totals) or len(data) + 1 < stripe_sum.compute_width() * len(totals):
             return data if is_compact(data, len(totals)) else data + b"\0"
     return stripe_sum.to_buffer()
 
@@ -56,7 +68,7 @@ def decode_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: in
     """Invert `encode_sum`. The caller compares the sum's digest with the ledger."""
     if not is_compact(data, len(recipe.get_stripe_range(stripe_index))):
         return StripeSum.from_buffer(recipe, stripe_index, data, update_count)
-    stripe_sum = StripeSum(recipe, stripe_index)
+    stripe_sum = StripeSum(recipe, stripe_index, is_zeroed=False)
     if _decode_totals(data, stripe_sum.totals.astype(np.int32, copy=False)) + 1 < len(data):
         raise DecodingError(f"a compact sum of {len(data)} bytes continues after its last block")
     stripe_sum.update_count = update_count
@@ -67,7 +79,7 @@ def decode_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: in
 def _encode_totals(totals: Int32Array) -> bytes:
     parts: list[Buffer] = [MAGIC]
     for start in range(0, len(totals), BLOCK_TOTALS):
-        parts += _encode_block(view_read_only(totals[start : start + BLOCK_TOTALS]))
+        parts += _encode_block(view_read_only(_pad_block(totals[start : start + BLOCK_TOTALS])))
     return b"".join(parts)
 
 
@@ -86,29 +98,36 @@ def _decode_totals(data: Buffer, totals: Int32Array) -> int:
 
     for start in range(0, len(totals), BLOCK_TOTALS):
         value_count, word_count, escape_count = map(int, read_array("<u4", 3))
-        values = read_array("<i4", value_count).astype(np.int32)
+        values = np.append(read_array("<i4", value_count), _ESCAPE_VALUE)
         frequencies = read_array("<u2", value_count).astype(np.int64)
         states = read_array("<u8", _LANE_COUNT).astype(np.uint64)
-        # The kernel reads one element beyond what it consumes.
-        words = np.append(read_array("<u4", word_count), np.uint32(0))
-        escapes = np.append(read_array("<i4", escape_count), np.int32(0))
+        # The kernel may read one group of elements beyond those that it consumes.
+        words = np.pad(read_array("<u4", word_count), (0, _LANE_COUNT))
+        escapes = np.pad(read_array("<i4", escape_count), (0, _LANE_COUNT))
         if not (frequencies.all() and frequencies.sum() < _SLOT_COUNT):
             raise DecodingError(f"the block at total {start} of a compact sum has no valid table")
         frequencies = np.append(frequencies, _SLOT_COUNT - frequencies.sum())
         symbols = np.repeat(np.arange(value_count + 1, dtype=np.uint16), frequencies)
+        table = values.astype(np.uint64) << np.uint64(32) | _pack_table(frequencies)
         block = totals[start : start + BLOCK_TOTALS]
-        _decode_symbols(words, states, symbols, _pack_table(frequencies), values, escapes, block)
+        _decode_symbols(words, states, symbols, table, escapes, padded := _pad_block(block))
+        if padded is not block:
+            block[:] = padded[: len(block)]
     return offset
 
 
+def _pad_block(block: Int32Array) -> Int32Array:
+    return np.pad(block, (0, count)) if (count := -len(block) % _LANE_COUNT) else block
+
+
 def _encode_block(block: Int32Array) -> Iterator[Buffer]:
-    low = max(1 - _VALUE_LIMIT, min(int(block.min()), 0))
-    high = min(_VALUE_LIMIT - 1, max(int(block.max()), 0))
+    low, high = _find_range(block)
     # Both arrays are by value minus `low`, and have one further element for the other values.
     counts = np.zeros(high - low + 2, np.int32)
     _count_values(block, low, counts)
     # A value that is too rare for one slot is escaped too. The escape always has a slot.
-    (indexes,) = np.nonzero(counts[:-1] >= -(-len(block) // (_SLOT_COUNT - 1)))
+    min_count = max(_MIN_TABLE_COUNT, -(-len(block) // (_SLOT_COUNT - 1)))
+    (indexes,) = np.nonzero(counts[:-1] >= min_count)
     kept_counts = counts[indexes].astype(np.int64)
     frequencies = np.append(kept_counts, len(block) - kept_counts.sum())
     frequencies = frequencies * (_SLOT_COUNT - 1) // len(block)
@@ -118,21 +137,30 @@ def _encode_block(block: Int32Array) -> Iterator[Buffer]:
     entries = np.full(len(counts), table[-1])
     entries[indexes] = table[:-1]
 
-    words, escapes = np.empty(len(block) + 1, np.uint32), np.empty(len(block), np.int32)
-    states = np.full(_LANE_COUNT, _MIN_STATE, np.uint64)
-    word_count, escape_count = _encode_symbols(block, low, entries, states, words, escapes)
-    yield _BLOCK_HEADER.pack(len(indexes), word_count, escape_count)
+    words, escapes = np.empty(len(block), np.uint32), np.empty(len(block), np.int32)
+    states = np.full(_LANE_COUNT, _MIN_STATE, np.float64)
+    first_word, first_escape = _encode_symbols(block, low, entries, states, words, escapes)
+    yield _BLOCK_HEADER.pack(len(indexes), len(block) - first_word, len(block) - first_escape)
     yield (indexes + low).astype("<i4").tobytes()
     yield frequencies[:-1].astype("<u2").tobytes()
     yield states.astype("<u8").tobytes()
-    # The totals were coded last to first.
-    yield words[:word_count][::-1].astype("<u4").tobytes()
-    yield escapes[:escape_count][::-1].astype("<i4").tobytes()
+    yield words[first_word:].astype("<u4", copy=False).tobytes()
+    yield escapes[first_escape:].astype("<i4", copy=False).tobytes()
 
 
-def _pack_table(frequencies: NDArray[np.int64]) -> _States:
-    """Return each symbol's first slot in the upper half of an element, and its frequency."""
-    return ((np.cumsum(frequencies) - frequencies) << 32 | frequencies).astype(np.uint64)
+def _pack_table(frequencies: NDArray[np.int64]) -> _Words:
+    """Return each symbol's first slot in the upper half of an element, and its frequency less 1."""
+    first_slots = np.cumsum(frequencies) - frequencies
+    return (first_slots << _PRECISION_BITS | frequencies - 1).astype(np.uint32)
+
+
+@jit
+def _find_range(block: Int32Array) -> tuple[int, int]:
+    prefer_wide_vectors()
+    low, high = np.int32(0), np.int32(0)
+    for index in range(len(block)):
+        low, high = min(low, block[index]), max(high, block[index])
+    return max(1 - _VALUE_LIMIT, int(low)), min(_VALUE_LIMIT - 1, int(high))
 
 
 @jit
@@ -142,62 +170,89 @@ def _count_values(block: Int32Array, low: int, counts: Int32Array) -> None:
         counts[min(np.uint64(value - low), last_index)] += 1
 
 
+@jit_inline
+def _prepend_selected(
+    flags: Int32Array, lanes: NDArray[Any], output: NDArray[Any], stop: int
+) -> int:
+    """Write the lanes whose flag is positive before index `stop`, and return the first's index."""
+    mask = mask_greater(get_address(flags), 0)
+    index = start = stop - count_ones(mask)
+    while mask:
+        output[np.uint64(index)] = np.int64(lanes[np.uint64(count_trailing_zeros(mask))])
+        index, mask = index + 1, mask & (mask - 1)
+    return int(start)
+
+
 @jit
 def _encode_symbols(
     block: Int32Array,
     low: int,
-    entries: _States,
-    states: _States,
+    entries: _Words,
+    states: NDArray[np.float64],
     words: _Words,
     escapes: Int32Array,
 ) -> tuple[int, int]:
-    last_index = np.uint64(len(entries) - 1)
-    escape_entry, word_count, escape_count = entries[last_index], np.uint64(0), 0
-    for position in range(len(block)):
-        index = np.uint64(len(block) - 1 - position)
-        value, lane = block[index], index % np.uint64(_LANE_COUNT)
-        entry, state = entries[min(np.uint64(value - low), last_index)], states[lane]
-        if entry == escape_entry:
-            escapes[escape_count] = value
-            escape_count += 1
-        frequency = np.uint64(np.uint32(entry))
-        is_full = np.uint64(state >= frequency << np.uint64(63 - _PRECISION_BITS))
-        words[word_count] = np.uint32(state)
-        word_count += is_full
-        state >>= is_full << np.uint64(5)
-        quotient = state // frequency
-        slot = state - quotient * frequency + (entry >> np.uint64(32))
-        states[lane] = (quotient << np.uint64(_PRECISION_BITS)) + slot
-    return int(word_count), escape_count
+    """Fill `words` and `escapes` from their ends, and return their first indexes.
+
+    Table lookups have loops of their own, so that the arithmetic of all lanes is vectorized.
+    """
+    prefer_wide_vectors()
+    lane_entries, earlier_states = np.empty(_LANE_COUNT, np.uint32), np.empty_like(states)
+    are_full, are_escaped = np.empty(_LANE_COUNT, np.int32), np.empty(_LANE_COUNT, np.int32)
+    last_index, first_word, first_escape = np.uint32(len(entries) - 1), len(words), len(escapes)
+    escape_entry = entries[last_index]
+    for stop in range(len(block), 0, -_LANE_COUNT):
+        values = block[stop - _LANE_COUNT : stop]
+        for lane in range(_LANE_COUNT):
+            lane_entries[lane] = min(np.uint32(values[lane] - low), last_index)
+        for lane in range(_LANE_COUNT):
+            lane_entries[lane] = entries[lane_entries[lane]]
+        for lane in range(_LANE_COUNT):
+            entry, state = lane_entries[lane], states[lane]
+            frequency = np.float64(np.int32((entry & (_SLOT_COUNT - 1)) + 1))
+            is_full = state >= frequency * (_MIN_STATE << (32 - _PRECISION_BITS))
+            earlier_states[lane], are_full[lane] = state, is_full
+            are_escaped[lane] = entry == escape_entry
+            state = np.floor(state * (2.0**-32 if is_full else 1.0))
+            state += np.floor(state / frequency) * (_SLOT_COUNT - frequency)
+            states[lane] = state + np.float64(np.int32(entry >> _PRECISION_BITS))
+        first_word = _prepend_selected(are_full, earlier_states, words, first_word)
+        first_escape = _prepend_selected(are_escaped, values, escapes, first_escape)
+    return first_word, first_escape
 
 
 @jit
 def _decode_symbols(
     words: _Words,
-    states: _States,
+    initial_states: _States,
     symbols: NDArray[np.uint16],
     table: _States,
-    values: Int32Array,
     escapes: Int32Array,
     block: Int32Array,
 ) -> None:
     """No input makes this read or write outside its arrays."""
-    word_index, last_word_index, escape_index = np.uint64(0), np.uint64(len(words) - 1), 0
-    for position in range(len(block)):
-        index = np.uint64(position)
-        lane = index % np.uint64(_LANE_COUNT)
-        state = states[lane]
-        slot = state & np.uint64(_SLOT_COUNT - 1)
-        symbol = symbols[slot]
-        entry = table[symbol]
-        state = np.uint64(np.uint32(entry)) * (state >> np.uint64(_PRECISION_BITS))
-        state += slot - (entry >> np.uint64(32))
-        is_empty = np.uint64(state < np.uint64(_MIN_STATE))
-        word = np.uint64(words[min(word_index, last_word_index)])
-        states[lane] = state << (is_empty << np.uint64(5)) | word * is_empty
-        word_index += is_empty
-        if symbol < len(values):
-            block[index] = values[symbol]
-        else:
-            block[index] = escapes[min(escape_index, len(escapes) - 1)]
-            escape_index += 1
+    prefer_wide_vectors()
+    states, entries = initial_states.copy(), np.empty(_LANE_COUNT, np.uint64)
+    are_empty, word_index, escape_index = np.empty(_LANE_COUNT, np.int32), 0, 0
+    slot_mask, precision = np.uint64(_SLOT_COUNT - 1), np.uint64(_PRECISION_BITS)
+    for start in range(0, len(block), _LANE_COUNT):
+        values = block[start : start + _LANE_COUNT]
+        for lane in range(_LANE_COUNT):
+            entries[lane] = table[symbols[states[lane] & slot_mask]]
+        for lane in range(_LANE_COUNT):
+            entry, state = entries[lane], states[lane]
+            values[lane] = np.int32(entry >> np.uint64(32))
+            offset = (state & slot_mask) - (entry >> precision & slot_mask)
+            state = ((entry & slot_mask) + np.uint64(1)) * (state >> precision) + offset
+            states[lane], are_empty[lane] = state, state < np.uint64(_MIN_STATE)
+        mask = mask_greater(get_address(are_empty), 0)
+        word_index = min(word_index, len(words) - _LANE_COUNT)
+        while mask:
+            lane_index = np.uint64(count_trailing_zeros(mask))
+            states[lane_index] = states[lane_index] << np.uint64(32) | words[np.uint64(word_index)]
+            word_index, mask = word_index + 1, mask & (mask - 1)
+        mask = mask_greater(get_address(values), _ESCAPE_VALUE - 1)
+        escape_index = min(escape_index, len(escapes) - _LANE_COUNT)
+        while mask:
+            values[count_trailing_zeros(mask)] = escapes[escape_index]
+            escape_index, mask = escape_index + 1, mask & (mask - 1)

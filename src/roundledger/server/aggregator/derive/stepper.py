@@ -74,7 +74,10 @@ class Stepper:
 
     async def _hash_draft(self, draft: StateDraft, *jobs: Callable[[], Digest]) -> list[Digest]:
         """Return the results of `jobs`, and then the digests of the state."""
-        all_jobs: list[Callable[[], Digest]] = [*jobs, *(partial(hash_object, buffer) for buffer in draft.to_buffers())]
+        all_jobs: list[Callable[[], Digest]] = [
+            *jobs,
+            *(partial(hash_object, buffer) for buffer in draft.to_buffers()),
+        ]
         return await run_concurrently(self._run_job(job) for job in all_jobs)
 
     async def _run_job(self, job: Callable[[], ResultT]) -> ResultT:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
+from roundledger.protocol.errors import DecodingError
 from roundledger.server.aggregator.store.catalog import RoundTask
 from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.store.space import SpaceUse
@@ -17,6 +18,7 @@ from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_coding import decode_sum, encode_sum
 
 # Coverage audits can finalize this many rounds at once.
 MAX_AWAITING_SUM_COUNT = 16
@@ -63,7 +65,7 @@ class SumStore:
         def write_file() -> None:
             name = self._format_name(commit.round_number, commit.seal_index)
             with replace_segment(store.disk, name, is_cached=False) as segment:
-                segment.append([encode(label), round_sum.stripe_sum.to_buffer()])
+                segment.append([encode(label), encode_sum(round_sum.stripe_sum)])
 
         await self.delete_sum(commit.round_number)
         store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
@@ -78,13 +80,20 @@ class SumStore:
         """
         if (seal_index := self.seal_indexes.get(round_number)) is None:
             return None
-        with suppress(StorageError):
+        with suppress(StorageError, DecodingError):
             name = self._format_name(round_number, seal_index)
             return await asyncio.to_thread(self._read_file, name, checks_digest)
         if self.seal_indexes.get(round_number) == seal_index:
             self._store.damage_count += 1
             self._store.catalog.record_gap(round_number)
             await self.delete_sum(round_number)
+        return None
+
+    async def read_encoded(self, commit: StripeCommit) -> bytes | None:
+        """Return the unverified result of `encode_sum`, or an earlier release's plain form."""
+        with suppress(StorageError, DecodingError):
+            name = self._format_name(commit.round_number, commit.seal_index)
+            return (await asyncio.to_thread(self._read_records, name))[1]
         return None
 
     async def delete_sums_before(self, first_round: int) -> None:
@@ -112,15 +121,16 @@ class SumStore:
     def _format_name(self, round_number: int, seal_index: int) -> str:
         return f"{self._directory}/{round_number:010}-{seal_index}.sum"
 
-    def _read_file(self, name: str, checks_digest: bool) -> RoundSum:
-        stripe = self._store.stripe
+    def _read_records(self, name: str) -> tuple[_SumLabel, bytes]:
         with SegmentFile(self._store.disk, name, is_cached=False) as segment:
             match [record.payload for record in segment.scan()]:
-                case [bytes(encoded_label), bytes(totals)]:
-                    label = decode_stored(encoded_label, _SumLabel)
-                    count = label.commit.update_count
-                    stripe_sum = StripeSum.from_buffer(stripe.recipe, stripe.index, totals, count)
-                    expected_digest = label.commit.result.aggregate
-                    if not checks_digest or stripe_sum.compute_digest() == expected_digest:
-                        return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)
+                case [bytes(encoded_label), bytes(data)]:
+                    return decode_stored(encoded_label, _SumLabel), data
         raise DamagedRecordError(f"{name} is damaged")
+
+    def _read_file(self, name: str, checks_digest: bool) -> RoundSum:
+        stripe, (label, data) = self._store.stripe, self._read_records(name)
+        stripe_sum = decode_sum(stripe.recipe, stripe.index, data, label.commit.update_count)
+        if checks_digest and stripe_sum.compute_digest() != label.commit.result.aggregate:
+            raise DamagedRecordError(f"{name} differs from its commit")
+        return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)
