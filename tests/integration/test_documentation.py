@@ -48,6 +48,7 @@ SKIPPED_COMMANDS = {
     RECOVERY_PATTERN: "the page's run has no final round; `test_recovery_commands` runs them",
     r"^roundledger declare-lost DIR": "it needs a lost replica; tests/replica declares one",
     r"--model HuggingFaceTB/": "it needs the Hub; tests/integration/llama uses a local model",
+    r"--witness --listen|--witness WITNESS|KEY --owner-witnesses": "tests/watch runs witnesses",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
 # Applied in order. Test suites and benchmarks are only checked to exist.

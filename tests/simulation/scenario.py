@@ -12,6 +12,7 @@ from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
 from tests.simulation.simulation import Simulation
+from tests.simulation.witness import WitnessScenario
 from tests.simulation.workload import (
     INTERVENTIONS,
     RandomClient,
@@ -19,6 +20,8 @@ from tests.simulation.workload import (
     read_every_copy,
     replay_offline,
 )
+
+WITNESS_SHARE = 0.2
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,9 @@ class Scenario:
         self._faults = [*self._faults, *self._feature.faults * len(self._faults)]
         self._faults += [] if faults else list_backup_faults(configuration)
         self._injector = FaultInjector(self.simulation, random)
+        witness_random = Random(f"witness-{seed}")
+        has_witness = witness_random.random() < WITNESS_SHARE and not faults
+        self._witness = WitnessScenario(self.simulation, witness_random) if has_witness else None
 
     def run(self):
         self.simulation.run_scenario(self._run_phases())
@@ -79,6 +85,8 @@ class Scenario:
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
             await simulation.check_progress()
         await simulation.check_completion()
+        if self._witness:
+            await self._witness.check_completion()
         if self._provokes_evictions:
             await provoke_evictions(simulation)
         if self._feature.finish_run:
@@ -117,6 +125,8 @@ class Scenario:
         end_seconds, mean_interval_seconds = random.uniform(3, 8), random.choice([0.25, 0.5, 1.0])
         end_seconds *= 3 if random.random() < 0.05 else 1
         tasks = []
+        if self._witness:
+            tasks.append(asyncio.create_task(self._witness.inject_faults(self._injector)))
         # Most seeds let the run start first, so that there is data to lose.
         await asyncio.sleep(random.uniform(0, 2))
         while loop.time() < end_seconds:

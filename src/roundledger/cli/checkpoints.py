@@ -12,7 +12,9 @@ from roundledger.cli.downstream import (
     AncestorUrlsOption,
     ClosingsOption,
     OwnerKeyOption,
+    OwnerWitnessesOption,
     UrlArgument,
+    WitnessesOption,
     check_encodable,
     exit_on_fork,
     parse_ancestor_sources,
@@ -54,6 +56,8 @@ def download_checkpoint(
         bool,
         typer.Option("--skip-freshness", help="Accept a certificate that may be outdated."),
     ] = False,
+    witnesses: WitnessesOption = None,
+    owner_witnesses: OwnerWitnessesOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Download a checkpoint as safetensors, with its certificate and a model card.
@@ -69,6 +73,7 @@ def download_checkpoint(
         describe_ending,
         describe_losses,
     )
+    from roundledger.verify.witnesses import parse_witness_policy
 
     ancestors = parse_ancestor_sources(
         ancestor_urls, ancestor_keys, closing_paths, allows_fork=allow_advisory
@@ -81,6 +86,7 @@ def download_checkpoint(
         ancestors,
         skip_ancestors,
         skip_freshness,
+        parse_witness_policy(witnesses or (), owner_witnesses),
     )
     fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:

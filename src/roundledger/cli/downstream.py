@@ -37,6 +37,13 @@ ClosingsOption = Annotated[
     list[Path] | None,
     typer.Option("--closing", help="The owner's closing statement of a finished run. Repeatable."),
 ]
+WitnessesOption = Annotated[
+    list[str] | None,
+    typer.Option("--witness", help="KEY@URL. Repeatable. A majority must have cosigned the round."),
+]
+OwnerWitnessesOption = Annotated[
+    bool, typer.Option("--owner-witnesses", help="Require a majority of those in the manifest.")
+]
 
 
 def check_encodable(value: int | None) -> int | None:

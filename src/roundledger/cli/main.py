@@ -58,6 +58,8 @@ _SECTIONS = {
         "proof": ("proofs:download_proof", "Download the proof of a conviction or contribution."),
         "export": ("exports:download_export", "Download the ledger and all final updates."),
         "replay": ("exports:replay_directory", "Derive every final checkpoint from an export."),
+        "watch": ("watch:watch_run", "Check a live run from outside, and witness it."),
+        "witness-key": ("watch:create_witness_key", "Create the key for `watch --witness`."),
     },
 }
 COMMANDS = {name: command for section in _SECTIONS.values() for name, command in section.items()}

@@ -13,7 +13,9 @@ from roundledger.cli.downstream import (
     AncestorUrlsOption,
     ClosingsOption,
     OwnerKeyOption,
+    OwnerWitnessesOption,
     UrlArgument,
+    WitnessesOption,
     check_encodable,
     exit_on_fork,
     parse_ancestor_sources,
@@ -29,6 +31,7 @@ if TYPE_CHECKING:
     from roundledger.verify.ancestry import AncestorSources
     from roundledger.verify.findings import Findings
     from roundledger.verify.proof_files import Evidence
+    from roundledger.verify.witnesses import WitnessPolicy
 
 
 def check_file(
@@ -41,15 +44,19 @@ def check_file(
     skip_ancestors: Annotated[
         bool, typer.Option("--skip-ancestors", help="With --url: ask about this run only.")
     ] = False,
+    witnesses: WitnessesOption = None,
+    owner_witnesses: OwnerWitnessesOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Check a file, trusting only the owner's key.
 
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
-    fork of its ledger, and 5 if no majority of replicas answered --url.
+    fork of its ledger, and 5 if no majority of replicas answered --url, or of witnesses cosigned.
     """
     from roundledger.verify.findings import CHECK_DESCRIPTIONS, FalseAccusationError, verify_file
+    from roundledger.verify.witnesses import parse_witness_policy
 
+    policy = parse_witness_policy(witnesses or (), owner_witnesses)
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, closing_paths, allows_fork=True)
     findings = findings.add_closings(sources.closings)
@@ -65,6 +72,13 @@ def check_file(
         findings, ancestor_failure = _ask_ancestors(findings, sources)
         if not isinstance(failure, ForkError):
             failure = findings.ancestry.fork or failure or ancestor_failure
+    if policy:
+        findings, witness_failure = _ask_witnesses(findings, policy, file)
+        failure = (
+            witness_failure
+            if isinstance(witness_failure, ForkError)
+            else failure or witness_failure
+        )
     lines = (
         *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
@@ -73,7 +87,7 @@ def check_file(
     _print_findings(findings, fields, lines, as_json)
     if failure:
         print_error(failure, as_json=False)
-    if isinstance(failure, ForkError):
+    if isinstance(failure, ForkError) or findings.kind == "fork":
         raise typer.Exit(ExitStatus.FORK)
     if isinstance(failure, FalseAccusationError):
         raise typer.Exit(ExitStatus.FAILURE)
@@ -150,6 +164,22 @@ def _ask_ancestors(
     except RoundledgerError as error:
         return findings, error
     return findings, None
+
+
+def _ask_witnesses(
+    findings: Findings, policy: WitnessPolicy, path: Path
+) -> tuple[Findings, RoundledgerError | None]:
+    import asyncio
+
+    from roundledger.verify.witnesses import UnwitnessedError, fetch_note, read_note
+
+    if not findings.certificate:
+        raise ConfigurationError(f"witnesses do not apply to a proof of {findings.kind}")
+    try:
+        asyncio.run(fetch_note(findings.certificate, policy, read_note(path)))
+    except (ForkError, UnwitnessedError) as error:
+        return findings, error
+    return findings.add_check("witnesses"), None
 
 
 def download_proof(

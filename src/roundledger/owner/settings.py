@@ -33,6 +33,7 @@ from roundledger.protocol.recipe import (
     RecipeV2,
 )
 from roundledger.protocol.schedule import Schedule
+from roundledger.protocol.witnessing import WitnessTexts
 from roundledger.server.config import NodeSettings
 from roundledger.training.registry import build_recipe
 
@@ -324,6 +325,8 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     format_version: Literal[1] = 1
     # Shown to volunteers and in certificates.
     name: Label = "roundledger run"
+    # Outsiders who run `watch --witness`, each as "KEY@URL". `fetch` can require their majority.
+    witnesses: WitnessTexts = ()
     training: TrainingSettings = field(default_factory=TrainingSettings)
     # For program = "llama". Paths are relative to this file. `init --model` writes this table.
     model: ModelSettings | None = None

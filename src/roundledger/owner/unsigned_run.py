@@ -44,6 +44,7 @@ from roundledger.training.aggregation import (
     compute_initial_checkpoint,
 )
 from roundledger.training.registry import load_program
+from roundledger.verify.witnesses import parse_witness_policy
 
 
 def get_staged_shards_path(path: Path) -> Path:
@@ -67,7 +68,8 @@ class UnsignedRun:
         settings = settings if predecessor else choose_archive_content(settings, recipe)
         self._settings = replace(settings, nodes=declare_second_copy(settings.nodes, recipe))
         self._predecessor = predecessor
-        self._extensions = extensions
+        witnesses = parse_witness_policy(settings.witnesses).witnesses
+        self._extensions = replace(extensions, witnesses=tuple(map(str, witnesses)))
         self._owner_seed = predecessor.get_seed() if predecessor else generate_seed()
         self._owner_key = SigningKey(self._owner_seed)
         self._replica_seeds = [generate_seed() for _ in range(settings.cluster.count_replicas())]

@@ -28,6 +28,7 @@ from roundledger.protocol.signatures import (
     verify_signature,
 )
 from roundledger.protocol.versions import UnsupportedManifestError
+from roundledger.protocol.witnessing import WitnessTexts
 
 FORMAT_VERSION = 3
 MAX_REPLICA_COUNT = 9
@@ -119,6 +120,8 @@ class ManifestExtensions(NamedRecord, frozen=True, kw_only=True):
 
     # `device_test.compute_test_digests` on the owner's CPU. Nobody signs with other ones.
     self_test_digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=16)] = ()
+    # Those of which a downstream user can require a majority.
+    witnesses: WitnessTexts = ()
 
 
 class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):

@@ -11,6 +11,7 @@ from roundledger.client.reader import Reader, convert_integer
 from roundledger.client.session import Session
 from roundledger.client.transfers import Download, Downloader
 from roundledger.protocol import entries
+from roundledger.protocol.amendments import select_training
 from roundledger.protocol.api.attestations import (
     GET_ATTESTATION,
     GET_CONVICTION,
@@ -53,6 +54,7 @@ from roundledger.verify.certificates import (
     verify_handover,
 )
 from roundledger.verify.proof_files import (
+    AmendedFraudEvidence,
     AttributedInclusion,
     ConvictionEvidence,
     CreditEvidence,
@@ -112,12 +114,17 @@ async def fetch_ledger_notice(
     Raise `UnavailableError` unless a majority of the replicas signs that.
     """
     request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES), log_index)
+    return (await fetch_cosigned_notice(session, run, request)).body
 
-    def verify_reply(reply: LedgerNoticeReply) -> LedgerNotice:
+
+async def fetch_cosigned_notice(
+    session: Session, run: Run, request: LedgerNoticeRead
+) -> Cosigned[LedgerNotice]:
+    def verify_reply(reply: LedgerNoticeReply) -> Cosigned[LedgerNotice]:
         notice = verify_cosignatures(run, reply.notice, reply.notice.body.key_replacements)
-        if (notice.nonce, notice.requested_index) != (request.nonce, log_index):
+        if (notice.nonce, notice.requested_index) != (request.nonce, request.log_index):
             raise VerificationError("the server sent the ledger notice of another request")
-        return notice
+        return reply.notice
 
     subject = "the position of its ledger"
     return await _fetch_signed(session, GET_LEDGER_NOTICE, request, verify_reply, subject)
@@ -243,8 +250,13 @@ async def _fetch_offence(
             return EquivocationEvidence(run.signed_manifest, enrollment, proof)
         case entries.RecordVerdict(verdict):
             for fraud_proof in verdict.fraud_proofs:
-                if fraud_proof.party_index == participant_index:
+                if fraud_proof.party_index != participant_index:
+                    continue
+                if not (claim := fraud_proof.claim).exclusions_digest:
                     return FraudEvidence(run.signed_manifest, enrollment, fraud_proof)
+                amendments = (await reader.fetch_takedowns()).training
+                training = select_training(amendments, claim.body.slot.round_number)
+                return AmendedFraudEvidence(run.signed_manifest, enrollment, fraud_proof, training)
     raise NotFoundError(
         f"participant {participant_index} was convicted ({conviction.offence}) by re-execution, "
         "which has no short proof; `roundledger replay` of an export checks it"

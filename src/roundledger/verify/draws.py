@@ -1,7 +1,8 @@
-"""Checks the audit draws of an exported ledger, whose secrets come later in it."""
+"""Checks the audit draws of a ledger, whose secrets come later in it."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
+from typing import Protocol
 
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
 from roundledger.ledger.state import LedgerState
@@ -9,11 +10,14 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Command, Entry, RenewBeacon, RevealBeacon
-from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.reporting import label_errors
 
 # Two array headers, a time and a string header precede the tag, also in their longest encodings.
 _MAX_TAG_END = 32
+
+
+class SegmentSource(Protocol):
+    def iterate_segments(self, first_index: int, last_index: int) -> Iterator[Sequence[bytes]]: ...
 
 
 def _decode_candidate(entry: bytes, log_index: int, tag: bytes) -> Command | None:
@@ -30,9 +34,9 @@ class SpanDraws:
     It reads the same segment files as the later spans, which authenticate every entry in them.
     """
 
-    def __init__(self, directory: ExportDirectory, state: LedgerState, last_index: int) -> None:
+    def __init__(self, source: SegmentSource, state: LedgerState, last_index: int) -> None:
         self._state = state
-        values = self._iterate_reveals(directory, state.log_index + 1, last_index)
+        values = self._iterate_reveals(source, state.log_index + 1, last_index)
         beacon = RevealedBeacon(state, values if state.rules.draws_at_acceptance else ())
         self.checker = DrawChecker(state, beacon.get_value)
 
@@ -46,9 +50,9 @@ class SpanDraws:
             yield entry
 
     def _iterate_reveals(
-        self, directory: ExportDirectory, first_index: int, last_index: int
+        self, source: SegmentSource, first_index: int, last_index: int
     ) -> Iterator[Digest]:
-        entries = chain.from_iterable(directory.iterate_segments(first_index, last_index))
+        entries = chain.from_iterable(source.iterate_segments(first_index, last_index))
         for log_index, entry in enumerate(entries, first_index):
             match _decode_candidate(entry, log_index, b"beacon"):
                 case RevealBeacon(value):

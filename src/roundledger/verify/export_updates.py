@@ -1,7 +1,7 @@
 """Stores the updates of final rounds in an export: only those that the signed headers name."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from io import BytesIO
@@ -25,10 +25,12 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound, FinalRound
+from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.local_files import replace_file, write_file
+from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.sum_coding import decode_sum
 from roundledger.verify.export_directory import (
@@ -52,7 +54,7 @@ class _DiscardedCopyError(Exception):
     """Keeps `replace_file` from storing a download."""
 
 
-def _match_headers(copies: Sequence[_Copy], update_digests: Sequence[Digest]) -> bool:
+def match_headers(copies: Sequence[_Copy], update_digests: Sequence[Digest]) -> bool:
     rows = zip(zip(*copies, strict=True), update_digests, strict=True)
     return all(compute_merkle_root(list(leaves)) == digest for leaves, digest in rows)
 
@@ -87,6 +89,69 @@ class _SumTransport:
                 node_name, GET_UPDATES, self.updates_probe, timeout_ms=timeout_ms
             )
             raise UnavailableError(f"{node_name} has not pruned the round yet") from error
+
+
+def _list_rotations(manifest: Manifest, commit: CommittedRound, stripe_index: int) -> range:
+    """Return the rotations that prefer each member of the group once."""
+    member_count = len(manifest.stripe_groups[stripe_index])
+    return range(commit.round_number, commit.round_number + member_count)
+
+
+async def download_ranges(
+    session: Session,
+    manifest: Manifest,
+    write: Callable[[Buffer], object],
+    endpoint: Endpoint[_ReadT, ByteRange],
+    request: _ReadT,
+    total_bytes: int,
+    rotation: int,
+) -> None:
+    """Write range by range, because a round's updates can be larger than memory."""
+    names = manifest.list_group_names(request.stripe_index)
+    for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
+        byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
+        request = replace(request, offset=offset, max_bytes=byte_count)
+        reply = await session.call(names, endpoint, request, rotation=rotation)
+        if isinstance(reply, WholeObjectRange):
+            await asyncio.to_thread(write, reply.whole_data[offset:total_bytes])
+            return
+        await asyncio.to_thread(write, reply.data[:byte_count])
+
+
+async def fetch_sum(
+    session: Session, manifest: Manifest, commit: CommittedRound, stripe_index: int
+) -> StripeSum:
+    """Return the committed sum that has replaced the updates of a pruned round."""
+    recipe, round_number = manifest.recipe, commit.round_number
+    request = ObjectRead(stripe_index, round_number, commit.results[stripe_index].aggregate)
+    transport = _SumTransport(
+        session.transport,
+        UpdatesRead(stripe_index, round_number, request.digest, commit.seal_index, max_bytes=1),
+    )
+    for rotation in _list_rotations(manifest, commit, stripe_index):
+        probe = await session.call(
+            manifest.list_group_names(stripe_index),
+            GET_SUM,
+            replace(request, max_bytes=1),
+            rotation=rotation,
+            transport=transport,
+        )
+        total_bytes, file = (
+            min(probe.total_bytes, get_max_sum_bytes(recipe, stripe_index)),
+            BytesIO(),
+        )
+        with suppress(VerificationError):
+            await download_ranges(
+                session, manifest, file.write, GET_SUM, request, total_bytes, rotation
+            )
+            stripe_sum = await asyncio.to_thread(
+                decode_sum, recipe, stripe_index, file.getbuffer(), commit.contribution_count
+            )
+            if await asyncio.to_thread(stripe_sum.compute_digest) == request.digest:
+                return stripe_sum
+    raise VerificationError(
+        f"no aggregator sent the committed sum of stripe {stripe_index} in round {round_number}"
+    )
 
 
 class UpdateExporter:
@@ -133,44 +198,16 @@ class UpdateExporter:
                 sum_update_file, source, recipe, stripe_index, commit.contribution_count
             )
             return await asyncio.to_thread(write_file, path, stripe_sum.to_buffer())
-        names = self._manifest.list_group_names(stripe_index)
-        request = ObjectRead(stripe_index, round_number, commit.results[stripe_index].aggregate)
-        transport = _SumTransport(
-            self._session.transport,
-            UpdatesRead(stripe_index, round_number, request.digest, commit.seal_index, max_bytes=1),
-        )
-        for rotation in self._list_rotations(commit, stripe_index):
-            probe = await self._session.call(
-                names,
-                GET_SUM,
-                replace(request, max_bytes=1),
-                rotation=rotation,
-                transport=transport,
-            )
-            total_bytes = min(probe.total_bytes, get_max_sum_bytes(recipe, stripe_index))
-            file = BytesIO()
-            with suppress(VerificationError):
-                await self.download_ranges(file, GET_SUM, request, total_bytes, rotation)
-                return await asyncio.to_thread(
-                    self._write_sum, commit, stripe_index, file.getbuffer()
-                )
-        raise VerificationError(f"no aggregator sent the committed sum for {path}")
-
-    def _write_sum(self, commit: CommittedRound, stripe_index: int, data: Buffer) -> None:
-        """An export holds plain integers, which any verifier can read."""
-        recipe, count = self._manifest.recipe, commit.contribution_count
-        stripe_sum = decode_sum(recipe, stripe_index, data, count)
-        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
-            raise VerificationError("it is not the committed aggregate")
-        path = self._directory.get_sum_path(commit.round_number, stripe_index)
-        write_file(path, stripe_sum.to_buffer())
+        stripe_sum = await fetch_sum(self._session, self._manifest, commit, stripe_index)
+        # An export holds plain integers, which any verifier can read.
+        return await asyncio.to_thread(lambda: write_file(path, stripe_sum.to_buffer()))
 
     async def _ensure_updates(
         self, commit: CommittedRound, update_digests: Sequence[Digest]
     ) -> None:
         indexes = range(self._manifest.recipe.stripe_count)
         stored = await run_concurrently(self._ensure_stripe(commit, index) for index in indexes)
-        if await asyncio.to_thread(_match_headers, stored, update_digests):
+        if await asyncio.to_thread(match_headers, stored, update_digests):
             return
         # A header covers all stripes of an update, so it does not show which file is wrong.
         served = await run_concurrently(self._list_copies(commit, index) for index in indexes)
@@ -178,7 +215,7 @@ class UpdateExporter:
             dict.fromkeys([own, *others]) for own, others in zip(stored, served, strict=True)
         )
         for copies in islice(product(*choices), MAX_COMBINATION_COUNT):
-            if _match_headers(copies, update_digests):
+            if match_headers(copies, update_digests):
                 for index in indexes:
                     if copies[index] != stored[index]:
                         await self._replace_stripe(commit, index, copies[index])
@@ -199,7 +236,7 @@ class UpdateExporter:
     ) -> _Copy:
         path = self._directory.get_updates_path(commit.round_number, stripe_index)
         _check_replaceable(path)
-        for rotation in self._list_rotations(commit, stripe_index):
+        for rotation in _list_rotations(self._manifest, commit, stripe_index):
             with suppress(VerificationError, _DiscardedCopyError), replace_file(path) as target:
                 copy = await self._download_stripe(target, commit, stripe_index, rotation)
                 if expected not in (None, copy):
@@ -210,16 +247,11 @@ class UpdateExporter:
     async def _list_copies(self, commit: CommittedRound, stripe_index: int) -> list[_Copy]:
         """Return what each member serves, if it has the committed sum."""
         path, copies = self._directory.get_updates_path(commit.round_number, stripe_index), []
-        for rotation in self._list_rotations(commit, stripe_index):
+        for rotation in _list_rotations(self._manifest, commit, stripe_index):
             with suppress(VerificationError, _DiscardedCopyError), replace_file(path) as target:
                 copies.append(await self._download_stripe(target, commit, stripe_index, rotation))
                 raise _DiscardedCopyError
         return copies
-
-    def _list_rotations(self, commit: CommittedRound, stripe_index: int) -> range:
-        """Return the rotations that prefer each member of the group once."""
-        member_count = len(self._manifest.stripe_groups[stripe_index])
-        return range(commit.round_number, commit.round_number + member_count)
 
     async def _download_stripe(
         self, path: Path, commit: CommittedRound, stripe_index: int, rotation: int
@@ -241,16 +273,8 @@ class UpdateExporter:
         total_bytes: int,
         rotation: int,
     ) -> None:
-        """Write range by range, because a round's updates can be larger than memory."""
-        names = self._manifest.list_group_names(request.stripe_index)
-        for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
-            byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
-            request = replace(request, offset=offset, max_bytes=byte_count)
-            reply = await self._session.call(names, endpoint, request, rotation=rotation)
-            if isinstance(reply, WholeObjectRange):
-                await asyncio.to_thread(file.write, reply.whole_data[offset:total_bytes])
-                return
-            await asyncio.to_thread(file.write, reply.data[:byte_count])
+        source = self._session, self._manifest
+        await download_ranges(*source, file.write, endpoint, request, total_bytes, rotation)
 
     def _verify_sum(self, path: Path, commit: CommittedRound, stripe_index: int) -> _Copy:
         recipe, count = self._manifest.recipe, commit.contribution_count

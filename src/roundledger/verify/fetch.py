@@ -46,6 +46,7 @@ from roundledger.verify.model_card import (
     describe_withdrawal,
 )
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
+from roundledger.verify.witnesses import UnwitnessedError, WitnessPolicy, fetch_note, write_note
 
 
 class CheckpointRefusedError(RoundledgerError):
@@ -66,11 +67,15 @@ class Selection:
     skip_ancestors: bool = False
     # Accept a certificate that no majority of the replicas confirms as current or as the latest.
     skip_freshness: bool = False
+    # Without `round_number`, this selects the latest round that they have cosigned.
+    witnesses: WitnessPolicy = field(default_factory=WitnessPolicy)
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "round_number", convert_integer(self.round_number))
         if self.fully_verified and self.allow_non_final:
             raise ConfigurationError("--fully-verified excludes --allow-non-final")
+        if self.witnesses and self.allow_non_final:
+            raise ConfigurationError("witnesses cosign only final rounds; omit --allow-non-final")
 
 
 @dataclass(frozen=True)
@@ -125,7 +130,7 @@ async def fetch_checkpoint(
     check_unused(output_directory, list_file_names(run.manifest.recipe))
     is_closed = find_closing(selection.ancestors.closings, run.run_id)
     if not is_closed and (non_final := await _select_non_final_round(session, run, selection)):
-        certificate, (round_number, checkpoint, notices) = None, non_final
+        certificate, note, (round_number, checkpoint, notices) = None, None, non_final
     else:
         certificate = await _fetch_certificate(session, run, selection.round_number, selection)
         async with AsyncExitStack() as stack:
@@ -135,8 +140,8 @@ async def fetch_checkpoint(
                 )
                 notice = f"Run {run.run_id.hex()} has a successor at {successor.reached_url}."
                 return replace(fetched, notices=[notice, *fetched.notices])
-        certificate = await _select_certificate(session, certificate, selection)
-        finalization, notices = certificate.finalization, []
+        certificate, note, notices = await _select_witnessed(session, certificate, selection)
+        finalization = certificate.finalization
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
     if certificate:
         logged = certificate.list_logged_ancestors()
@@ -169,6 +174,8 @@ async def fetch_checkpoint(
     await asyncio.to_thread(
         write_checkpoint_directory, output_directory, fetched, files, notices, source
     )
+    if note:
+        await asyncio.to_thread(write_note, output_directory, note)
     return fetched
 
 
@@ -259,6 +266,27 @@ async def _find_successor(
             f"--round {latest.finalization.round_number} for the last checkpoint before it"
         ) from error
     return None if selection.fully_verified and first.unaudited_count else successor
+
+
+async def _select_witnessed(
+    session: Session, latest: VerifiedCertificate, selection: Selection
+) -> tuple[VerifiedCertificate, str | None, list[str]]:
+    """Return a certificate, its witnesses' note and notices. Witnesses lag behind the run."""
+    certificate, policy = await _select_certificate(session, latest, selection), selection.witnesses
+    if not policy:
+        return certificate, None, []
+    try:
+        return certificate, await fetch_note(certificate, policy), []
+    except UnwitnessedError as error:
+        if selection.round_number is not None or not error.witnessed_round:
+            raise
+        earlier = await _fetch_certificate(session, latest.run, error.witnessed_round, selection)
+    certificate = await _select_certificate(session, earlier, selection)
+    notice = (
+        f"Round {latest.finalization.round_number} is final, but the witnesses have cosigned only "
+        f"up to round {certificate.finalization.round_number}."
+    )
+    return certificate, await fetch_note(certificate, policy), [notice]
 
 
 async def _select_certificate(

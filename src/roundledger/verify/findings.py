@@ -34,6 +34,7 @@ from roundledger.verify.downloads import (
     fetch_credit_evidence,
     refresh_certificate,
 )
+from roundledger.verify.forks import ForkEvidence, describe_fork
 from roundledger.verify.programs import load_verified_program
 from roundledger.verify.reporting import label_errors
 
@@ -51,6 +52,8 @@ CHECK_DESCRIPTIONS = {
     "operation": "executing the operation contradicts the signer's claims",
     "conflict": "the two headers are different results for one slot",
     "conviction": "the ledger convicted the signer, and had enrolled that key for the participant",
+    "fork": "a majority of the replicas signed both statements, and they contradict each other",
+    "witnesses": "most of the witnesses cosigned the checkpoint (--witness, --owner-witnesses)",
     "newer_advisories": "advisories logged after the file was written (with --url or --closing)",
     "replica_keys": "the owner had not replaced the keys of the replicas that signed",
     "ledger": "the current ledger contains the certified one (with --url)",
@@ -191,6 +194,10 @@ def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Fin
             return replace(findings.add_check("absence"), kind="absence", statement=statement)
         case proof_files.CreditEvidence():
             return _verify_credit(evidence, verify_manifest(evidence.manifest, owner_key))
+        case ForkEvidence():
+            run = verify_manifest(evidence.manifest, owner_key)
+            statement = describe_fork(evidence, run)
+            return Findings("fork", run, statement, ("manifest", "fork"), ("replica_keys",))
         case proof_files.ConvictionEvidence():
             return _verify_conviction(evidence, owner_key)
         case proof_files.FraudEvidence() | proof_files.EquivocationEvidence():
@@ -259,7 +266,9 @@ def _describe_slot(slot: Slot) -> str:
 
 def _describe_certificate(certificate: VerifiedCertificate) -> Findings:
     finalization, parent = certificate.finalization, certificate.run.manifest.parent
-    online_checks = (*_ONLINE_CHECKS, "ancestors") if parent else _ONLINE_CHECKS
+    online_checks = [*_ONLINE_CHECKS, "ancestors"] if parent else [*_ONLINE_CHECKS]
+    if certificate.run.manifest.extensions.witnesses:
+        online_checks.append("witnesses")
     return Findings(
         "certificate",
         certificate.run,
@@ -304,7 +313,8 @@ def _verify_attributed_inclusion(
 def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run, signer_name: str) -> Findings:
     proof = evidence.proof
     public_key = _verify_signer(run, evidence.enrollment, proof.party_index)
-    verify_fraud_proof(run.run_id, load_verified_program(run.manifest), proof, public_key)
+    training = evidence.training if isinstance(evidence, proof_files.AmendedFraudEvidence) else ()
+    verify_fraud_proof(run.run_id, load_verified_program(run.manifest), proof, public_key, training)
     return Findings(
         "fraud",
         run,

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from roundledger.protocol.amendments import Training
 from roundledger.protocol.certificates import (
     Certificate,
     ConvictionNotice,
@@ -21,6 +22,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.verify.forks import ForkEvidence
 
 CERTIFICATE_NAME = "certificate.proof"
 
@@ -68,6 +70,11 @@ class FraudEvidence(Record, frozen=True, tag="fraud"):
         return self.proof.party_index
 
 
+class AmendedFraudEvidence(FraudEvidence, frozen=True, tag="amended_fraud"):
+    # The claim's signature names it.
+    training: Training
+
+
 class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
     manifest: SignedManifest
     enrollment: Enrollment
@@ -81,7 +88,7 @@ class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
 class ConvictionEvidence(Record, frozen=True, tag="conviction"):
     """An offence proves what a key did. The notice proves whose key it is."""
 
-    offence: FraudEvidence | EquivocationEvidence
+    offence: FraudEvidence | AmendedFraudEvidence | EquivocationEvidence
     notice: Cosigned[ConvictionNotice]
 
 
@@ -90,10 +97,12 @@ Evidence = (
     | InclusionEvidence
     | AttributedInclusion
     | FraudEvidence
+    | AmendedFraudEvidence
     | EquivocationEvidence
     | ConvictionEvidence
     | AbsenceEvidence
     | CreditEvidence
+    | ForkEvidence
 )
 
 

@@ -1,0 +1,284 @@
+"""Connects watchers to a run and then to its successors, and keeps their state directory."""
+
+import asyncio
+import logging
+import secrets
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+from random import SystemRandom
+from typing import cast
+
+from roundledger.client.connection import Connection, connect_run
+from roundledger.client.context import RunResources
+from roundledger.client.memory_budget import plan_memory
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import NamedRecord, Record
+from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
+from roundledger.protocol.orders import HandOver
+from roundledger.protocol.replies import UnavailableError, WrongNodeError
+from roundledger.protocol.signatures import KEY_SEED_BYTES, KeySeed, PublicKey, verify_signature
+from roundledger.protocol.witnessing import WitnessKey
+from roundledger.storage.disk import FileDisk
+from roundledger.storage.installed_programs import import_release, verify_installed_program
+from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.training.registry import load_program
+from roundledger.verify.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.closings import fetch_closings, find_closing
+from roundledger.verify.downloads import fetch_ledger_notice
+from roundledger.verify.proof_files import write_proof_file
+from roundledger.verify.watch.feed import ProvedForkError
+from roundledger.verify.watch.following import follow_ledger
+from roundledger.verify.watch.sampler import Sampler
+from roundledger.verify.watch.tensor_check import WrongResultError
+from roundledger.verify.watch.watcher import Watcher, WatchSettings
+
+KEY_NAME = "witness.key"
+LOCATION_NAME = "location.bin"
+RETRY_DELAY_MS = 1_000
+# A restore is noticed only once a call has failed for this long.
+RETRY_TIMEOUT_MS = 5_000
+COUNTER_NAMES = (
+    *("entries", "draws", "unchecked_draws"),
+    *("checked_rounds", "checked_deltas", "checked_sums", "checked_steps"),
+    *("samples", "failed_samples", "fakes", "fake_reports"),
+    *("cosignatures", "forks", "violations", "lost_rounds", "failed_attempts"),
+)
+
+logger = logging.getLogger(__name__)
+
+
+class _KeyFile(Record, frozen=True):
+    name: str
+    seed: KeySeed
+
+
+class _Location(NamedRecord, frozen=True, kw_only=True):
+    owner_key: PublicKey
+    # Those that were followed, in order. The last one is the current run.
+    run_ids: tuple[Digest, ...]
+    # Of the current run's replicas.
+    urls: tuple[str, ...]
+
+
+def load_witness_key(directory: Path, name: str | None = None) -> WitnessKey:
+    """With `name`, create the key if the directory has none."""
+    if not (path := directory / KEY_NAME).exists():
+        if name is None:
+            raise ConfigurationError(f"{path} does not exist; run `roundledger witness-key` first")
+        WitnessKey(name, seed := secrets.token_bytes(KEY_SEED_BYTES))
+        write_record_file(path, "witness-key", _KeyFile(name, seed), is_secret=True)
+    stored = read_record_file(path, "witness-key", _KeyFile, is_secret=True)
+    if name not in (None, stored.name):
+        raise ConfigurationError(f"{path} is the key of witness {stored.name}, not {name}")
+    return WitnessKey(stored.name, stored.seed)
+
+
+@dataclass(frozen=True)
+class SupervisorSettings:
+    watch: WatchSettings
+    # Per round.
+    sample_count: int = 1
+    device: str = "cpu"
+    # Return once the latest run has no further entry, and raise if it does not answer.
+    is_once: bool = False
+    # After a finding, wait for a successor instead of raising.
+    outlives_findings: bool = False
+
+
+class Supervisor:
+    def __init__(
+        self, url: str, owner_key: PublicKey, directory: Path, settings: SupervisorSettings
+    ) -> None:
+        self.counts = Counter(dict.fromkeys(COUNTER_NAMES, 0))
+        self.disk = FileDisk(directory)
+        self.watcher: Watcher | None = None
+        self.finding: RoundledgerError | None = None
+        self._is_current = False
+        self._reported_round = 0
+        self._url = url
+        self._directory = directory
+        self._settings = settings
+        self._location = _Location(owner_key=owner_key, run_ids=(), urls=())
+        if (path := directory / LOCATION_NAME).exists():
+            self._location = read_record_file(path, "watched-run", _Location)
+        if self._location.owner_key != owner_key:
+            raise ConfigurationError(f"{directory} watches the run of another owner key")
+
+    def collect_metrics(self) -> dict[str, float]:
+        values: dict[str, float] = {f"{name}_total": count for name, count in self.counts.items()}
+        values |= {"is_current": self._is_current, "is_stopped": bool(self.finding)}
+        if watcher := self.watcher:
+            state = watcher.state
+            values |= {
+                "log_index": state.log_index,
+                "final_round": state.final_round,
+                "checked_round": watcher.checked_round,
+                "convictions": len(state.convictions),
+                "advisories": len(state.advisories),
+                "rollbacks": state.epoch,
+            }
+        return {f"roundledger_watch_{name}": value for name, value in values.items()}
+
+    async def run(self, start: LoadedCheckpoint | None = None) -> None:
+        """`start` is the verified checkpoint from which a new state directory begins."""
+        if start and not self._location.run_ids:
+            self._location = _Location(
+                owner_key=self._location.owner_key, run_ids=(start.run.run_id,), urls=()
+            )
+        if start and start.run.run_id not in self._location.run_ids:
+            raise ConfigurationError(f"{self._directory} does not watch the checkpoint's run")
+        last_message = None
+        while True:
+            try:
+                if await self._follow_run(start):
+                    return
+                continue
+            except UnavailableError as error:
+                self._is_current, failure = False, error
+            if await self._find_successor(self._list_urls()):
+                continue
+            if self._settings.is_once:
+                raise failure
+            self.counts["failed_attempts"] += not self.finding
+            if str(failure) != last_message:
+                logger.warning("retrying: %s", last_message := str(failure))
+            await asyncio.sleep(RETRY_DELAY_MS / 1000)
+
+    def _list_urls(self) -> list[str]:
+        return list(dict.fromkeys((*self._location.urls, self._url)))
+
+    async def _follow_run(self, start: LoadedCheckpoint | None) -> bool:
+        """Return True at the end of `is_once`, and False after a hand-over."""
+        run_ids, owner_key = self._location.run_ids, self._location.owner_key
+        async with connect_run(
+            self._list_urls(),
+            owner_key,
+            run_id=run_ids[-1] if run_ids else None,
+            system_roots=True,
+            retry_timeout_ms=RETRY_TIMEOUT_MS,
+        ) as connection:
+            if run_ids and connection.run.run_id != run_ids[-1]:
+                raise WrongNodeError(f"{connection.reached_url} serves another run")
+            watcher = self.watcher = self.watcher or await self._create_watcher(connection, start)
+            await self._save_location(connection)
+            if self.finding:
+                notice = await fetch_ledger_notice(connection.session, watcher.run)
+            else:
+                await self._check_ledger(watcher, connection)
+                notice = watcher.notice or await fetch_ledger_notice(
+                    connection.session, watcher.run
+                )
+        if not (notice.handover or self.finding):
+            return True
+        if notice.handover:
+            order = verify_signature(watcher.run.run_id, notice.handover, owner_key)
+            if await self._find_successor(urls := cast(HandOver, order.action).replica_urls):
+                return False
+            raise UnavailableError(f"the run's successor at {urls[0]} does not answer yet")
+        raise UnavailableError("only a successor of this run will be watched")
+
+    async def _check_ledger(self, watcher: Watcher, connection: Connection) -> None:
+        try:
+            await follow_ledger(watcher, connection.session, self._record_progress)
+        except (ForkError, WrongResultError) as error:
+            self.finding = error
+            self.counts["forks" if isinstance(error, ForkError) else "violations"] += 1
+            if isinstance(error, ProvedForkError):
+                path = self._directory / f"fork-{watcher.run.run_id.hex()[:16]}.proof"
+                self.finding = ForkError(f"{error} `roundledger verify {path}` proves that.")
+                await asyncio.to_thread(write_proof_file, path, error.evidence)
+            if not self._settings.outlives_findings:
+                raise self.finding from error
+            logger.error("%s", self.finding)
+
+    def _record_progress(self, is_current: bool) -> bool:
+        """Return whether there is nothing more to check in this run."""
+        watcher, self._is_current = cast(Watcher, self.watcher), is_current
+        if watcher.checked_round != self._reported_round:
+            self._reported_round = watcher.checked_round
+            logger.info("checked up to the final round %d", watcher.checked_round)
+        if not is_current or (
+            watcher.sampler and not watcher.sampler.is_idle and self._settings.is_once
+        ):
+            return False
+        is_handed_over = watcher.notice and watcher.notice.handover
+        return self._settings.is_once or bool(is_handed_over and watcher.state.is_run_complete)
+
+    async def _create_watcher(
+        self, connection: Connection, start: LoadedCheckpoint | None
+    ) -> Watcher:
+        run, settings = connection.run, self._settings.watch
+        if len(self._location.run_ids) > 1:
+            settings = replace(settings, start_round=0)
+        sampler = await asyncio.to_thread(self._create_sampler, connection)
+        watcher = Watcher(run, self.disk, settings, self.counts, sampler)
+        await watcher.load_progress(start if start and start.run == run else None)
+        logger.info("watching run %s", run.run_id.hex())
+        return watcher
+
+    def _create_sampler(self, connection: Connection) -> Sampler | None:
+        """Return None if this machine lacks the program or the memory, or fails the self-test."""
+        run, settings = connection.run, self._settings
+        manifest = run.manifest
+        if not settings.sample_count:
+            return None
+        try:
+            import_release(manifest.recipe.program.name)
+            program = load_program(manifest.recipe, settings.device)
+            cache = WeightsCache(manifest.recipe, plan_memory(program, 1, None).cache_bytes)
+            resources = RunResources(run, connection.published_urls, cache, program.device)
+            digests = manifest.program_digest, manifest.extensions.self_test_digests
+            verify_installed_program(resources.program, *digests)
+        except RoundledgerError as error:
+            logger.warning("not checked: samples and fraud proofs, because %s", error)
+            return None
+        return Sampler(resources, settings.sample_count, SystemRandom(), self.counts)
+
+    async def _save_location(self, connection: Connection) -> None:
+        run, published = connection.run, connection.published_urls
+        names = run.manifest.list_replica_names()
+        urls = connection.reached_url, *(published[name] for name in names if name in published)
+        location = _Location(
+            owner_key=self._location.owner_key,
+            run_ids=tuple(dict.fromkeys((*self._location.run_ids, run.run_id))),
+            urls=tuple(sorted(set(urls))),
+        )
+        path = self._directory / LOCATION_NAME
+        if location != self._location:
+            await asyncio.to_thread(write_record_file, path, "watched-run", location)
+        self._location = location
+
+    async def _find_successor(self, urls: Sequence[str]) -> bool:
+        """Switch to a run at `urls` that continues one of those that were followed."""
+        known_ids = self._location.run_ids
+        for url in urls if known_ids else ():
+            with suppress(RoundledgerError):
+                async with connect_run(
+                    url, self._location.owner_key, system_roots=True, retry_timeout_ms=0
+                ) as connection:
+                    parent = connection.run.manifest.parent
+                    if parent is None or connection.run.run_id in known_ids:
+                        continue
+                    closings = await fetch_closings(connection.session)
+                    if parent.run_id in known_ids or find_closing(closings, known_ids[-1]):
+                        await self._switch_run(connection)
+                        return True
+        return False
+
+    async def _switch_run(self, connection: Connection) -> None:
+        await self._save_location(connection)
+        old, parent = self.watcher, connection.run.manifest.parent
+        if old and parent and parent.run_id == old.run.run_id:
+            state = old.state
+            digest = state.build_checkpoint(state.final_commit).compute_digest()
+            is_replaced = (
+                parent.round_number == state.final_round and parent.checkpoint_digest != digest
+            )
+            if lost_count := max(int(is_replaced), state.final_round - parent.round_number):
+                self.counts["lost_rounds"] += lost_count
+                logger.warning("the owner's new run gives up %d final rounds", lost_count)
+        self.watcher, self.finding, self._reported_round = None, None, 0

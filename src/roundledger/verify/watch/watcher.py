@@ -1,0 +1,272 @@
+"""Watches one run. See journal/witnesses.md.
+
+A witness stores its position in the ledger before it cosigns the rounds up to it, and never leaves
+that hash chain. The chain determines every final checkpoint, so no crash lets it sign a second one.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.ledger.snapshots import compute_layout_digest
+from roundledger.ledger.state import LedgerState, create_state, encode_state
+from roundledger.protocol.certificates import Cosigned, LedgerNotice
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, decode
+from roundledger.protocol.entries import Commit
+from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import UnavailableError
+from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.verify.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.downloads import fetch_ledger_notice, fetch_verified_certificate
+from roundledger.verify.forks import Anchor
+from roundledger.verify.watch.cosignature_log import CosignatureLog, CosignedRound
+from roundledger.verify.watch.feed import Batch, confirm_anchor, fetch_batch
+from roundledger.verify.watch.ledger_check import FinalizedRound, LedgerCheck
+from roundledger.verify.watch.sampler import Sampler
+from roundledger.verify.watch.tensor_check import TensorCheck, WrongResultError
+
+MAX_POLL_INTERVAL_MS = 5_000
+POLLS_PER_ROUND = 4
+# Other tasks, such as the witness's server, run between this many entries.
+ENTRIES_PER_TURN = 64
+
+logger = logging.getLogger(__name__)
+
+
+class Depth(StrEnum):
+    """Each includes the checks of the previous one."""
+
+    LEDGER = "ledger"
+    DELTAS = "deltas"
+    UPDATES = "updates"
+
+
+@dataclass(frozen=True)
+class WatchSettings:
+    depth: Depth = Depth.UPDATES
+    is_witness: bool = False
+    # The final round that is taken on trust. None: the latest. A stored position overrides it.
+    start_round: int | None = None
+
+
+class _Progress(Message, frozen=True):
+    start_round: int
+    layout_digest: Digest
+    # See `LedgerCheck`.
+    encoded_state: bytes
+    delayed_entries: list[bytes]
+    # The end of those entries.
+    anchor: Anchor | None
+    # Positions that were cosigned before, and that the entries have yet to reach.
+    targets: list[Anchor]
+    # The last additions to the `CosignatureLog`, which a crash may have lost.
+    cosigned: list[CosignedRound]
+    format_version: Literal[1] = 1
+
+
+class Watcher:
+    """`advance` raises `WrongResultError` or `ForkError` if the run has misbehaved.
+
+    After any other error, the caller repeats it, with any session.
+    """
+
+    def __init__(
+        self,
+        run: Run,
+        disk: Disk,
+        settings: WatchSettings,
+        counts: Counter[str],
+        sampler: Sampler | None = None,
+    ) -> None:
+        self.run = run
+        self.sampler = sampler
+        # The latest one. It names the successor once the run has been handed over.
+        self.notice: LedgerNotice | None = None
+        self.checked_round = 0
+        self._disk = disk
+        self._settings = settings
+        self._counts = counts
+        self._file_name = f"{run.run_id.hex()}/progress.bin"
+        self._log = CosignatureLog(disk, run.run_id)
+        self._tensors = TensorCheck(run.manifest, settings.depth is Depth.UPDATES, counts)
+        self._start_round = settings.start_round
+        self._ledger = LedgerCheck(run, encode_state(create_state(run)), (), counts)
+        self._anchor: Anchor | None = None
+        self._targets: list[Anchor] = []
+        self._unchecked_rounds: deque[FinalizedRound] = deque()
+        self._cosigned: list[CosignedRound] = []
+        self._is_saved = True
+
+    @property
+    def state(self) -> LedgerState:
+        """The same object from `load_progress` on."""
+        return self._ledger.state
+
+    @property
+    def poll_interval_ms(self) -> float:
+        return min(MAX_POLL_INTERVAL_MS, self.state.policy.round_ms / POLLS_PER_ROUND)
+
+    async def load_progress(self, start: LoadedCheckpoint | None = None) -> None:
+        """`start` is a verified checkpoint, which the ledger must contain."""
+        try:
+            data = await asyncio.to_thread(read_snapshot, self._disk, self._file_name)
+            self._restore_progress(decode(data, _Progress))
+        except MissingFileError:
+            self._start_round = start.round_number if start else self._start_round
+        except (DamagedRecordError, DecodingError) as error:
+            raise ConfigurationError(
+                f"cannot read {self._file_name} in the state directory: {error}. Delete that file "
+                "to start again; a witness must keep cosignatures.bin"
+            ) from error
+        if start:
+            certificate = start.get_certificate().certificate
+            cosigned = Cosigned(certificate.finalization, certificate.cosignatures)
+            if (target := Anchor(finalization=cosigned)) not in self._targets:
+                self._targets.append(target)
+            if self.state.final_round < start.round_number == self._start_round:
+                self._tensors.set_weights(start.round_number, start.weights.get_stripes())
+
+    async def advance(self, downloader: Downloader) -> bool:
+        """Check one batch of entries. Return whether the ledger had no further one."""
+        session, is_last = downloader.session, False
+        if self._start_round is None or not (self._anchor or self._targets):
+            final_round = (await fetch_ledger_notice(session, self.run)).final_round
+            self._start_round = final_round if self._start_round is None else self._start_round
+            if self._start_round > final_round:
+                raise ConfigurationError(f"round {self._start_round} is not final yet")
+        if self._is_saved:
+            for target in self._targets:
+                await confirm_anchor(session, self.run, target)
+            if not (batch := await fetch_batch(session, self.run, self._anchor)):
+                return True
+            await self._apply_batch(batch, self._start_round)
+            is_last = batch.is_last
+        while self._unchecked_rounds:
+            await self._check_round(downloader, self._unchecked_rounds[0])
+            self._unchecked_rounds.popleft()
+        await self._save_progress(self._start_round)
+        state = self.state
+        if (
+            is_last
+            and self._settings.depth is not Depth.LEDGER
+            and (self._start_round <= state.final_round and not state.is_run_complete)
+        ):
+            checkpoint = state.build_checkpoint(state.final_commit)
+            await self._tensors.load_checkpoint(downloader, state.final_round, checkpoint)
+        return is_last
+
+    def _restore_progress(self, progress: _Progress) -> None:
+        self._start_round, self._targets = progress.start_round, progress.targets
+        self._cosigned, self._is_saved = progress.cosigned, False
+        if progress.layout_digest == compute_layout_digest():
+            encoded = progress.encoded_state, progress.delayed_entries
+            self._ledger = LedgerCheck(self.run, *encoded, self._counts)
+            self._anchor, self.checked_round = progress.anchor, self.state.final_round
+        elif progress.anchor and progress.anchor.notice:  # Another release wrote the state.
+            self._start_round = max(self._start_round, progress.anchor.notice.body.final_round)
+            self._targets.append(progress.anchor)
+
+    async def _apply_batch(self, batch: Batch, start_round: int) -> None:
+        state, ledger, sampler = self.state, self._ledger, self.sampler
+        program = sampler.resources.program if sampler else None
+        old_round, old_advisory_count = state.final_round, len(state.advisories)
+        try:
+            for count, entry in enumerate(batch.entries, 1):
+                if state.final_round < start_round:
+                    ledger.skip_entry(entry)
+                    if state.final_round == start_round:
+                        self._add_checkpoint()
+                else:
+                    scanned, item = ledger.check_entry(entry, program)
+                    self._unchecked_rounds += [item] if item else []
+                    if sampler and batch.is_last and isinstance(scanned.effective_command, Commit):
+                        sampler.draw_samples(state)
+                self._pass_targets()
+                if count % ENTRIES_PER_TURN == 0:
+                    await asyncio.sleep(0)
+            ledger.check_notice(batch.notice.body)
+            ledger.check_draws()
+        except DecodingError as error:
+            raise ConfigurationError(f"{error}; the run may need a later release") from error
+        except VerificationError as error:
+            raise WrongResultError(str(error)) from error
+        self._anchor, self.notice = Anchor(notice=batch.notice), batch.notice.body
+        self._pass_targets()
+        self._is_saved = state.final_round == old_round and batch.is_last
+        for advisory in state.advisories[old_advisory_count:]:
+            logger.warning("the final round %d has an advisory", advisory.slot.round_number)
+
+    def _pass_targets(self) -> None:
+        link = self.state.link
+        for target in [item for item in self._targets if item.link.log_index <= link.log_index]:
+            # `confirm_anchor` alone vouches for one that the state had passed before.
+            if target.link.log_index == link.log_index and target.link != link:
+                raise VerificationError(f"the replicas signed two ledgers up to {link.log_index}")
+            self._targets.remove(target)
+
+    async def _check_round(self, downloader: Downloader, item: FinalizedRound) -> None:
+        if self._settings.depth is not Depth.LEDGER:
+            await self._tensors.check_round(downloader, item)
+        if len(self._unchecked_rounds) == 1:
+            await self._check_certificate(downloader.session, item)
+        self._add_checkpoint(item)
+        self._counts["checked_rounds"] += 1
+
+    async def _check_certificate(self, session: Session, item: FinalizedRound) -> None:
+        certificate = await fetch_verified_certificate(session, self.run, item.round_number)
+        finalization, known = certificate.finalization, self.notice
+        if known and len(finalization.key_replacements) < known.key_replacement_count:
+            raise UnavailableError("replica keys that the owner has replaced signed a certificate")
+        try:
+            self._ledger.check_finalization(finalization, item)
+        except VerificationError as error:
+            with suppress(UnavailableError):  # A fork since the batch has a short proof.
+                if self._anchor:
+                    await confirm_anchor(session, self.run, self._anchor)
+            raise WrongResultError(str(error)) from error
+
+    def _add_checkpoint(self, item: FinalizedRound | None = None) -> None:
+        """Without `item`, add the starting checkpoint, which is the state's latest final one."""
+        state = self.state
+        self.checked_round = item.round_number if item else state.final_round
+        checkpoint = item.checkpoint if item else state.build_checkpoint(state.final_commit)
+        for held in (i.finalization.body for i in self._targets if i.finalization):
+            if held.round_number == self.checked_round and held.checkpoint != checkpoint:
+                raise WrongResultError(
+                    f"the ledger contradicts the certified round {held.round_number}"
+                )
+        if self._settings.is_witness:
+            digest = checkpoint.compute_digest()
+            self._cosigned.append(CosignedRound(self.checked_round, digest, int(time.time())))
+
+    async def _save_progress(self, start_round: int) -> None:
+        if self._is_saved:
+            return
+        progress = _Progress(
+            start_round,
+            compute_layout_digest(),
+            self._ledger.encode_delayed_state(),
+            self._ledger.delayed_entries,
+            self._anchor,
+            self._targets,
+            self._cosigned,
+        )
+        data = msgspec.msgpack.encode(progress)
+        await asyncio.to_thread(write_snapshot, self._disk, self._file_name, data)
+        if self._cosigned and not self._targets:
+            await asyncio.to_thread(self._log.append_records, self._cosigned)
+            self._counts["cosignatures"] += len(self._cosigned)
+            self._cosigned = []
+        self._is_saved = True
