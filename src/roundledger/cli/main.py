@@ -24,6 +24,8 @@ _SECTIONS = {
     "Volunteer": {
         "join": ("participate:join_run", "Contribute updates to a run."),
         "audit": ("participate:audit_run", "Re-execute the contributions of others."),
+        "doctor": ("doctor:check_machine", "Check this machine against a run, without an invite."),
+        "service": ("service:app", "Volunteer in the background, at chosen hours."),
     },
     "Own a run": {
         "plan": ("plan:plan_run", "Forecast pace, escaped fakes, bandwidth and storage."),
@@ -125,7 +127,7 @@ def main() -> None:
 
         print(f"roundledger {version('roundledger')}")
     elif name in COMMANDS:
-        with defer_stop_signals() if name in _SECTIONS["Volunteer"] else nullcontext():
+        with defer_stop_signals() if name in ("join", "audit") else nullcontext():
             _run_command(name, arguments)
     else:
         from difflib import get_close_matches
