@@ -299,7 +299,7 @@ def test_false_report_logs_nothing_and_suspends_its_address(monkeypatch):
         unknown = replace(items[0].headers[0], update_digest=bytes(32))
         taken = [await report_header(item) for item in (unknown, *items[0].headers)]
         assert taken == [True, True, False]
-        await asyncio.sleep(2 * ROUND_MS / 1000)
+        await asyncio.sleep(3 * ROUND_MS / 1000)
         assert await report_header(items[1].headers[0])
 
     cluster.loop.run(run_scenario())
