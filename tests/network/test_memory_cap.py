@@ -14,7 +14,7 @@ from roundledger.harness.processes import start_child
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import get_client_context
-from roundledger.server.process import MAX_CONNECTION_BYTES
+from roundledger.server.serving import MAX_CONNECTION_BYTES
 from tests.network.support import (
     ECHO,
     MAX_ECHO_BYTES,

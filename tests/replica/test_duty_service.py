@@ -29,7 +29,7 @@ class DutyReplica(ScriptedReplica):
     def __init__(self, **options):
         super().__init__(**options)
         self.deltas = Mock(is_enabled=False, get_deltas=Mock(return_value=DELTAS))
-        self.service = DutyService(Mock(), self, self.liveness, self.deltas)
+        self.service = DutyService(self, self.liveness, self.deltas)
 
     async def poll_duties(self, index=0, **fields):
         presence = self.keyed_run.sign_as(index, Presence(index, 0, False))

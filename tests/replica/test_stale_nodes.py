@@ -21,6 +21,7 @@ from roundledger.protocol.replies import (
 from roundledger.server.replica import peer_api, request_checks
 from roundledger.server.replica.api import cosigning, ledger_notices
 from roundledger.server.replica.leader import driver
+from roundledger.server.replica.peer_api import PassBatch
 from tests.replica.cluster import simulate
 from tests.replica.test_participation import build_challenge_request
 from tests.simulation.loop import wait_until
@@ -148,8 +149,9 @@ async def test_unsigned_or_changed_requests_log_nothing(cluster):
         with pytest.raises(InvalidRequestError, match="signature"):
             await cluster.call_node("replica-0", endpoint, request)
     # These two changed after the checks at their arrival.
-    with pytest.raises(UnavailableError, match="a verified pass has changed"):
-        await leader._writes._propose(entries.RecordPasses((unsigned.audit_pass,)))
+    force_setattr(batch := PassBatch((presented.audit_pass,)), "passes", (unsigned.audit_pass,))
+    with pytest.raises(UnavailableError, match="PassBatch fails its checksum"):
+        await leader._passes.record_passes(batch)
     force_setattr(request := nodes.ProposeRequest(entries.Tick()), "command", SCREENS)
     with pytest.raises(UnavailableError, match="fails its checksum"):
         await leader._leader.propose(request)

@@ -61,7 +61,7 @@ class SimulatedCluster:
         self.replica_settings = ReplicaSettings()
         self.aggregator_settings = AggregatorSettings()
         self.referee_settings = RefereeSettings()
-        self.archive = self.backup_archive = None
+        self.archive = self.backup_archive = self.mirror = None
         self.parent_closing = None
         # By URL: the network and the name of a node of another run.
         self.related_nodes = {}
@@ -83,6 +83,8 @@ class SimulatedCluster:
         self.processes = {}
         self.participants = {}
         self.events = []
+        # Set this to a `SimulatedGateways` before the nodes start.
+        self.gateways = None
         # Otherwise, a `RestartRequestedError` fails the test.
         self.allows_restarts = False
         self.restarted_names = []
@@ -112,6 +114,8 @@ class SimulatedCluster:
     def serve_node(self, name, node, process):
         self.network.attach(name, node.service, process)
         process.start(self.run_node(name, node))
+        if self.gateways and isinstance(node, Replica):
+            self.gateways.start_gateways(name)
 
     async def run_node(self, name, node):
         """Start the node again at its request, as its process would."""
@@ -165,13 +169,15 @@ class SimulatedCluster:
             keys = [keyed_run.replica_keys[index]]
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
-            archives = self.archive, self.backup_archive
+            archives = [self.archive, self.backup_archive] + [self.mirror] * bool(self.mirror)
             return Aggregator(context, self.aggregator_settings, keyed_run.text, None, *archives)
         return Referee(context, self.referee_settings, SimulatedConfirmer(self.run.run_id))
 
     def kill_process(self, name, *, loses_power=True):
         """Kill a node or a participant. With `loses_power`, a node loses its unsynced writes."""
         process = self.processes.pop(name)
+        if self.gateways:
+            self.gateways.kill_gateways(name)
         if self.nodes.pop(name, None) and loses_power:
             self.disks[name].crash()
         process.kill()

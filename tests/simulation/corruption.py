@@ -116,12 +116,14 @@ async def corrupt_command(injector):
 async def corrupt_cached_value(injector):
     """Choose an attribute, then a path within it, so that large collections do not dominate."""
     simulation, random = injector.simulation, injector.random
-    roots = dict(simulation.nodes)
+    roots = list(simulation.nodes.items())
     for name, participant in simulation.participants_by_name.items():
         if name in simulation.processes:
-            roots[name] = participant.resources.weights_cache
+            roots.append((name, participant.resources.weights_cache))
+    for name, members in simulation.gateways.members.items() if simulation.gateways else ():
+        roots += [(name, gateway) for gateway, _ in members.values()]
     candidates = defaultdict(lambda: defaultdict(list))
-    for name, root in roots.items():
+    for name, root in roots:
         if _can_corrupt(injector, name):
             for field in _select_fields(injector, name, iterate_cached_fields(root)):
                 candidates[field.holder][field.path].append((name, field))

@@ -10,6 +10,7 @@ Requests and replies are encoded and decoded as on a socket, so nodes share no o
 import contextvars
 import itertools
 import random
+from collections import defaultdict
 
 from roundledger.protocol.encoding import decode, encode_buffers
 from roundledger.protocol.errors import DecodingError
@@ -43,6 +44,10 @@ class SimulatedNetwork:
         # Each maps (source, target, endpoint, message type, encoding) to the encoding to deliver.
         self.message_editors = []
         self.message_count = 0
+        # By node name, and then by gateway name: a service and a process that clients may reach.
+        self.gateways = {}
+        # By process: the source and the target of each unanswered call of a client to a gateway.
+        self._gateway_calls = defaultdict(dict)
         self._nodes = {}
         self._unowned_context = contextvars.Context()
 
@@ -85,6 +90,16 @@ class SimulatedNetwork:
 
     def receive_request(self, future, source, target, endpoint, data):
         service, process = self._nodes.get(target, (None, None))
+        if self.gateways.get(target) and endpoint.route and source not in self._nodes:
+            # A few connections stay with the replica.
+            service, process = self.random.choice(
+                [*self.gateways[target].values()] * 4 + [(service, process)]
+            )
+            if not future.done():
+                (calls := self._gateway_calls[process])[future] = source, target
+                future.add_done_callback(
+                    lambda _: calls.pop(future, None), context=self._unowned_context
+                )
         if process and process.is_alive:
             handler = self._serve_request(service, source, target, endpoint, data, future)
             task = process.start(handler)
@@ -96,6 +111,12 @@ class SimulatedNetwork:
         else:
             # To model a machine that is off and answers nothing, block its links too.
             error = UnavailableError(f"{target} refused the connection")
+            self.transmit(target, source, _resolve_call, future, error)
+
+    def reset_connections(self, gateway_process):
+        """Fail the calls that a gateway held when it ended, as its machine's kernel does."""
+        for future, (source, target) in self._gateway_calls.pop(gateway_process, {}).items():
+            error = UnavailableError(f"{target} reset the connection")
             self.transmit(target, source, _resolve_call, future, error)
 
     def edit_message(self, source, target, endpoint, message_type, data):

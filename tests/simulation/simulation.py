@@ -32,6 +32,7 @@ from tests.simulation.checkers.final_audits import check_final_audits
 from tests.simulation.checkers.monitor import Monitor, is_memory_exhausted
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
+from tests.simulation.gateways import SimulatedGateways, draw_gateway_count
 from tests.simulation.loop import SimulatedLoop
 from tests.simulation.patching import replace_attribute
 from tests.simulation.related_runs import ScriptedParent
@@ -87,6 +88,10 @@ class Simulation(SimulatedCluster):
         plans = list(enumerate(configuration.participants))
         self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
         watch_backups(self)
+        if (gateway_count := self.replica_settings.gateway_count) is None:
+            gateway_count = draw_gateway_count(seed)
+        if gateway_count:
+            self.gateways = SimulatedGateways(self, gateway_count, self._tolerates_error)
         # Both by process name.
         self.participants_by_name = {}
         self.participant_indexes = {
@@ -148,6 +153,8 @@ class Simulation(SimulatedCluster):
     def start_processes(self):
         for name in self.node_names:
             self.start_process(name)
+        if self.gateways:
+            self.loop.create_process("faults").start(self.gateways.inject_faults())
         for name, index in self.participant_indexes.items():
             start_ms = self.configuration.participants[index].start_ms
             self.loop.call_later(start_ms / 1000, self.start_process, name)
@@ -184,15 +191,21 @@ class Simulation(SimulatedCluster):
             node.engine.pace = lambda job: self.configuration.referee_compute_ms / 1000
         # Monotonic clocks of different processes have unrelated origins.
         process.monotonic_offset_seconds = self.loop.random.choice([0, 10, 100_000])
-        self.network.attach(name, self.monitor.watch_node(name, node), process)
+        service = self.monitor.watch_node(name, node)
+        self.network.attach(name, service, process)
         process.start(run_node())
+        if self.gateways and name in self.replica_names:
+            self.gateways.start_gateways(name, service.watch_gateway)
+
+    def _tolerates_error(self, name, error):
+        return name == self.monitor.faulty_name and not is_memory_exhausted(error)
 
     def _restart_after_error(self, name, error):
         """Act as the supervisor of a node that exits on a failing disk or on a wrong value."""
         is_disk_error = isinstance(_find_first_error(error), StorageError)
         if is_disk_error and name in self.monitor.replies.failing_disk_names:
             self.monitor.counts["exit_on_failing_disk"] += 1
-        elif name == self.monitor.faulty_name and not is_memory_exhausted(error):
+        elif self._tolerates_error(name, error):
             self.monitor.counts["exit_on_wrong_value"] += 1
         else:
             raise error

@@ -6,11 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.ledger.snapshots import (
-    compute_layout_digest,
-    encode_canonical_state,
-    hash_encoded_state,
-)
+from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.network.node_health import NodeHealth
@@ -18,14 +14,13 @@ from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.checksums import is_intact
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
-from roundledger.server.caching import LruCache
 from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME, LedgerAnchor
 from roundledger.server.node import NodeContext, RestartRequestedError
+from roundledger.server.state_digests import StateDigests
 from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier
 
 # Polls are short, so that they also detect a replica that has stopped answering.
@@ -43,7 +38,6 @@ CALL_TIMEOUT_MS = 5_000
 MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
 MAX_LAG_ENTRIES = 2_000
-RETAINED_DIGEST_COUNT = 8
 
 logger = logging.getLogger(__name__)
 
@@ -66,9 +60,7 @@ class LedgerFollower:
         self._anchor = LedgerAnchor(context.disk)
         # Apart from the state, so that a wrong `state.log_index` cannot stop the checks.
         self._applied_index = 0
-        # The digest of the state after each recent empty entry, by log index.
-        self._state_digests: LruCache[int, Digest] = LruCache(RETAINED_DIGEST_COUNT)
-        self._hashed_ms = 0
+        self._digests = StateDigests()
         names = context.run.manifest.list_replica_names()
         first_index = context.node_index % len(names)
         # In order of preference.
@@ -284,9 +276,9 @@ class LedgerFollower:
                 apply_entry(state, encoded_entry)
             is_at_check = not feed.entries[-1]
         self.state, self._applied_index, self._has_snapshot = state, state.log_index, True
-        self._state_digests = LruCache(RETAINED_DIGEST_COUNT)
+        self._digests = StateDigests()
         if is_at_check:
-            self._hash_state()
+            self._digests.hash_state(state, self._applied_index)
         for listener in self.reset_listeners:
             listener()
         self._changes.notify()
@@ -305,30 +297,15 @@ class LedgerFollower:
             outcome = apply_entry(self.state, encoded_entry)
             self._applied_index = log_index
             if log_index == check_index:
-                self._hash_state()
+                self._digests.hash_state(self.state, log_index)
             for listener in self.entry_listeners:
                 listener(outcome)
         if self._applied_index >= reply.position.log_index:
             self._caught_up_ms = get_monotonic_ms()
             for ledger_listener in self._ledger_listeners:
                 ledger_listener(self.state)
-        if reply.state_check and is_intact(reply.state_check):
-            self._anchor.advance(reply.state_check)
-            self._compare_state(reply.state_check)
-
-    def _hash_state(self) -> None:
-        digest = hash_encoded_state(encode_canonical_state(self.state))
-        self._state_digests.put(self._applied_index, digest)
-        self._hashed_ms = get_monotonic_ms()
-
-    def _compare_state(self, check: nodes.StateCheck) -> None:
-        is_recheck_due = get_monotonic_ms() - self._hashed_ms >= nodes.RECHECK_INTERVAL_MS
-        if is_recheck_due and check.log_index == self._applied_index:
-            self._hash_state()
-        is_comparable = check.layout_digest == compute_layout_digest()
-        if is_comparable and self._state_digests.get(check.log_index) not in (
-            None,
-            check.state_digest,
-        ):
-            logger.error("reloading the state: it was wrong at log_index=%d", check.log_index)
-            self._has_snapshot, self._caught_up_ms = False, None
+        if (check := reply.state_check) and is_intact(check):
+            self._anchor.advance(check)
+            if self._digests.contradicts(check, self.state, self._applied_index):
+                logger.error("reloading the state: it was wrong at log_index=%d", check.log_index)
+                self._has_snapshot, self._caught_up_ms = False, None

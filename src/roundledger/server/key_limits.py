@@ -34,6 +34,8 @@ class KeyLimiter:
 
     def __init__(self, get_position: Callable[[], Position]) -> None:
         self.get_position = get_position
+        # The processes among which the node divides each budget.
+        self.process_count = 1
         # By address and key: when the budget will be zero.
         self._due_ms: LruCache[tuple[str, RequestKey], int] = LruCache(MAX_TRACKED_KEY_COUNT)
 
@@ -47,7 +49,8 @@ class KeyLimiter:
         due_ms = now_ms - BURST_REQUEST_COUNT * REQUEST_INTERVAL_MS
         if (previous_ms := self._due_ms.get(key)) is not None:
             due_ms = max(due_ms, previous_ms)
-        due_ms = min(due_ms + request_count * REQUEST_INTERVAL_MS, now_ms + MAX_DELAY_MS)
+        cost_ms = request_count * self.process_count * REQUEST_INTERVAL_MS
+        due_ms = min(due_ms + cost_ms, now_ms + MAX_DELAY_MS)
         if self._due_ms.put(key, due_ms) > now_ms:
             await asyncio.sleep((due_ms - now_ms) / 1000)
 

@@ -9,13 +9,12 @@ import re
 import signal
 import socket
 import sys
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from random import SystemRandom
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, cast
 
 import msgspec
 import uvloop
@@ -28,14 +27,13 @@ from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
-from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, RoundledgerError
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey
-from roundledger.protocol.upload_credentials import OWNER_INDEX
 from roundledger.protocol.versions import FormatVersionError
+from roundledger.server import serving
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.garbage_collection import collect_garbage_periodically
@@ -52,18 +50,14 @@ from roundledger.server.telemetry import MetricsPage, collect_log_metrics, confi
 from roundledger.server.watchdog import watch_event_loop
 from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
 
+if TYPE_CHECKING:
+    from roundledger.server.replica.node import Replica
+
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
-# Incoming connections cannot take the other file descriptors, which storage and calls need.
-CLIENT_DESCRIPTOR_FRACTION = 0.75
-PEER_DESCRIPTOR_FRACTION = 0.125
-# The most that a connection holds besides counted bodies. See journal/client-limits.md.
-MAX_CONNECTION_BYTES = 256 * 1024
-CONNECTION_MEMORY_FRACTION = 0.25
 
+_ROUND_METRIC = "roundledger_http_round_requests_total"
 _MARKER_PATTERN = re.compile(r"identity\.(replica|aggregator|referee)-[0-9]+\.[0-9a-f]{16}")
-
-_Settings = TypeVar("_Settings", HttpSettings, PeerSettings)
 
 logger = logging.getLogger("roundledger.server.process")
 
@@ -167,54 +161,51 @@ def _bind_listener(address: str) -> socket.socket:
         raise ConfigurationError(f"cannot listen on {address}: {error}") from error
 
 
-def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Settings:
-    descriptor_count = int(runtime.raise_file_limit() * descriptor_fraction)
-    memory_bytes = int(runtime.read_memory_limit_bytes() * CONNECTION_MEMORY_FRACTION)
-    max_count, cause = min(
-        (descriptor_count, "the limit on open files"),
-        (memory_bytes // MAX_CONNECTION_BYTES, "the memory limit"),
-    )
-    if max_count >= settings.max_connections:
-        return settings
-    logger.warning("%s lowers max_connections=%d to %d", cause, settings.max_connections, max_count)
-    return replace(settings, max_connections=max_count)
-
-
-def _find_active_key(node: Node, participant_index: ParticipantIndex) -> PublicKey | None:
-    state = node.state
-    if participant_index == OWNER_INDEX:
-        return state.manifest.owner_key
-    is_active = (
-        participant_index in state.active_hosts or participant_index in state.active_auditors
-    )
-    return state.participants[participant_index].public_key if is_active else None
-
-
 def _build_http_server(
     node: Node,
     context: NodeContext,
     config: NodeConfig,
     checks: SelfChecks,
     link: LinkScheduler,
-    stalls: StallMeter,
-) -> HttpServer:
-    settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
-    find_key = partial(_find_active_key, node)
+    certificate: ServerCertificate | None,
+) -> tuple[HttpServer, list[Callable[[], Coroutine[Any, Any, object]]]]:
+    """Also return the functions that must run beside the server."""
+    settings = serving.limit_connections(config.settings.http, serving.CLIENT_DESCRIPTOR_FRACTION)
+
+    def find_key(participant_index: ParticipantIndex) -> PublicKey | None:
+        return serving.find_active_key(node.state, participant_index)
+
     server = HttpServer(node.service, settings, context.run.run_id, find_key, link)
-    checks.count_round_requests = server.count_round_requests
+    stalls = StallMeter()
+    add_gateway_metrics: Callable[[dict[str, float]], dict[str, float]] = dict
     metrics = MetricsPage(
         context.problems,
         lambda: {"node_ready": checks.is_ready()},
         collect_log_metrics,
         stalls.collect_metrics,
-        node.collect_metrics,
-        server.collect_metrics,
+        lambda: add_gateway_metrics(node.collect_metrics() | server.collect_metrics()),
+    )
+    checks.count_round_requests = lambda: int(
+        add_gateway_metrics({_ROUND_METRIC: server.count_round_requests()})[_ROUND_METRIC]
     )
     server.add_page("/metrics", metrics.build_page)
-    if config.role is NodeRole.REPLICA:
-        add_dashboard_routes(server)
     server.add_page(OPENAPI_PATH, build_openapi_page)
-    return server
+    parts: list[Callable[[], Coroutine[Any, Any, object]]] = [stalls.run]
+    if config.role is NodeRole.REPLICA:
+        from roundledger.server.replica.gateway.pool import GatewayPool
+
+        add_dashboard_routes(server)
+        pool = GatewayPool(
+            cast("Replica", node),
+            context,
+            config.settings,
+            server,
+            certificate,
+            metrics.build_page,
+        )
+        add_gateway_metrics = pool.add_metrics
+        parts.append(pool.run)
+    return server, parts
 
 
 async def _serve_node(
@@ -222,7 +213,9 @@ async def _serve_node(
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
     addresses = config.addresses
-    peer_settings = _limit_connections(config.settings.peer, PEER_DESCRIPTOR_FRACTION)
+    peer_settings = serving.limit_connections(
+        config.settings.peer, serving.PEER_DESCRIPTOR_FRACTION
+    )
     identity = directory.read_peer_identity(run, config.node_name)
     certificate = caller_context = peer_context = None
     if config.tls.enabled:
@@ -246,8 +239,7 @@ async def _serve_node(
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     bind_host_match(node, directory, config)
-    stalls = StallMeter()
-    http_server = _build_http_server(node, context, config, checks, link, stalls)
+    http_server, http_parts = _build_http_server(node, context, config, checks, link, certificate)
     caller_keys = omit_referees(identity.peer_keys)
     server_identity = dataclasses.replace(identity, peer_keys=caller_keys)
     peer_server = PeerServer(node.service, server_identity, peer_settings, link)
@@ -270,17 +262,17 @@ async def _serve_node(
         addresses.peer_listen,
     )
     try:
-        await _run_until_signal(
+        await serving.run_until_signal(
             node.run(),
             report_full_link(link, context.problems),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),
-            _track_connection_count(http_server),
+            serving.track_connection_count(http_server),
             context.constants.watch_values(),
             membership.constants.watch_values(),
             watch_event_loop(_restart_stalled_node),
-            stalls.run(),
+            *(run_part() for run_part in http_parts),
             collect_garbage_periodically(),
         )
     finally:
@@ -308,26 +300,6 @@ async def _monitor_health(
                 )
             )
         await Prober(context, config.role, settings).run()
-
-
-async def _track_connection_count(server: HttpServer) -> None:
-    while True:
-        await asyncio.sleep(1)
-        runtime.scale_garbage_collector(server.count_connections())
-
-
-async def _run_until_signal(*coroutines: Coroutine[Any, Any, object]) -> None:
-    """Cancel all of `coroutines` at SIGTERM or SIGINT, or when one ends. Raise its exception."""
-    stop_requested = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    tasks = [asyncio.create_task(item) for item in (*coroutines, stop_requested.wait())]
-    finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    for task in tasks:
-        task.cancel()
-    await asyncio.wait(tasks)
-    for task in finished_tasks:
-        task.result()
 
 
 def main() -> None:

@@ -14,8 +14,11 @@ class StallMeter:
         # The longest stall of each recent period, the newest last.
         self._maxima_seconds = deque([0.0], maxlen=PERIOD_COUNT)
 
+    def get_longest_seconds(self) -> float:
+        return max(self._maxima_seconds)
+
     def collect_metrics(self) -> dict[str, float]:
-        return {"roundledger_longest_stall_seconds": max(self._maxima_seconds)}
+        return {"roundledger_longest_stall_seconds": self.get_longest_seconds()}
 
     async def run(self) -> NoReturn:
         """A stall counts up to one sample interval too short, and includes the wait for a core."""

@@ -204,6 +204,11 @@ class _CheckedService:
         self._has_healed = has_healed
         self.get_position = service.get_position
 
+    def watch_gateway(self, service):
+        """Judge a gateway's replies as those of its replica's present process."""
+        arguments = self._start_index, self._has_healed
+        return _CheckedService(self._monitor, self._node_name, service, *arguments)
+
     async def dispatch(self, endpoint, request):
         monitor = self._monitor
         if endpoint is UPLOAD_STRIPE and monitor.replies.is_authentic(request.header):

@@ -32,9 +32,12 @@ class ServerCertificate:
     _leaf: x509.Certificate
 
     def __init__(self, chain_path: Path, key_path: Path) -> None:
-        self._paths = chain_path, key_path
+        self.chain_path, self.key_path = self._paths = chain_path, key_path
         self._contents: list[bytes] = []
         self._load_if_changed()
+
+    def encode_leaf(self) -> bytes:
+        return self._leaf.public_bytes(Encoding.DER)
 
     async def watch_files(
         self,

@@ -1,8 +1,9 @@
 """Tells the leader, in batches, who polls this replica, and keeps the leader's view."""
 
 import asyncio
+from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.participation import Presence
@@ -17,20 +18,19 @@ VIEW_INTERVAL_MS = 250
 FULL_REPORT_INTERVAL_MS = 750
 
 
-class LivenessReporter:
-    def __init__(self, cluster: Cluster) -> None:
+class PollTracker(ABC):
+    """Reports who polls this process."""
+
+    def __init__(self) -> None:
         self.view = LeaderView()
-        # Whether a leader has seen this process active, and has said if it is verified.
-        self.has_leader_answered = False
-        self.presence = PresenceTable()
         self.view_listeners: list[Callable[[], None]] = []
-        self._cluster = cluster
         self._poll_counts: Counter[Presence] = Counter()
         # Since the last full report, with those whose polls were in progress then.
         self._recent_presences: dict[Presence, None] = {}
         self._new_presences: list[Presence] = []
-        self._recent_nodes: dict[str, None] = {}
         self._is_report_due = asyncio.Event()
+        # None after a failed report.
+        self._reported_number: int | None = None
 
     def start_poll(self, presence: Presence) -> None:
         self._poll_counts[presence] += 1
@@ -42,42 +42,83 @@ class LivenessReporter:
     def finish_poll(self, presence: Presence) -> None:
         self._poll_counts[presence] -= 1
 
+    async def send_reports(self) -> None:
+        full_report_due_ms = 0
+        while True:
+            await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS)
+            self._is_report_due.clear()
+            presences, self._new_presences = self._new_presences, []
+            number, now_ms = self._get_report_number(), get_monotonic_ms()
+            if number != self._reported_number or now_ms >= full_report_due_ms:
+                self._reported_number, full_report_due_ms = number, now_ms + FULL_REPORT_INTERVAL_MS
+                presences = list(self._recent_presences)
+                self._poll_counts = +self._poll_counts  # Drops the zero counts.
+                self._recent_presences = dict.fromkeys(self._poll_counts)
+            if not await self._send_report(tuple(presences)):
+                self._reported_number = None
+                self._recent_presences |= dict.fromkeys(presences)
+            await asyncio.sleep(MIN_REPORT_INTERVAL_MS / 1000)
+
+    @abstractmethod
+    def _get_report_number(self) -> int:
+        """When this changes, the receiver may lack what was reported before."""
+
+    @abstractmethod
+    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+        """Return whether the report arrived."""
+
+
+class LivenessReporter(PollTracker):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__()
+        # Whether a leader has seen this process active, and has said if it is verified.
+        self.has_leader_answered = False
+        self.presence = PresenceTable()
+        # What `_get_report_number` of this replica's gateways returns.
+        self.report_number = 0
+        self._cluster = cluster
+        self._answered_term: int | None = None
+        self._gateway_presences: list[Presence] = []
+        self._recent_nodes: dict[str, None] = {}
+
+    def add_presences(self, presences: Iterable[Presence]) -> None:
+        """Pass on a gateway's report, once."""
+        self._gateway_presences += presences
+        self._is_report_due.set()
+
     def observe_node(self, node_name: str) -> None:
         self._recent_nodes[node_name] = None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._send_reports())
+            tasks.create_task(self.send_reports())
             while True:
                 await self._cluster.role_changes.wait_for_change()
                 self._is_report_due.set()
 
-    async def _send_reports(self) -> None:
-        forks, reported_term, full_report_due_ms = self._cluster.forks, None, 0
-        while True:
-            await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS)
-            self._is_report_due.clear()
-            presences, self._new_presences = self._new_presences, []
-            term, now_ms = self._cluster.log.term, get_monotonic_ms()
-            if term != reported_term or now_ms >= full_report_due_ms:
-                reported_term, full_report_due_ms = term, now_ms + FULL_REPORT_INTERVAL_MS
-                presences = list(self._recent_presences)
-                self._poll_counts = +self._poll_counts  # Drops the zero counts.
-                self._recent_presences = dict.fromkeys(self._poll_counts)
-            report = LivenessReport(
-                tuple(presences), tuple(self._recent_nodes), forks.build_verification()
-            )
-            self._recent_nodes = {}
-            try:
-                self.view = await self._cluster.call_leader(LEADER_REPORT_LIVENESS, report)
-            except RequestError:
-                self.view, reported_term = LeaderView(), None
-                self._recent_presences |= dict.fromkeys(presences)
-            forks.merge_verification(verification := self.view.verification)
-            self.has_leader_answered |= self._cluster.log.nonce in verification.member_nonces
-            if verification.member_nonces and not self.has_leader_answered:
-                self._is_report_due.set()
-            self.presence.update_sets(self.view.online, get_monotonic_ms())
-            for listener in self.view_listeners:
-                listener()
-            await asyncio.sleep(MIN_REPORT_INTERVAL_MS / 1000)
+    def _get_report_number(self) -> int:
+        return self._cluster.log.term
+
+    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+        forks, term = self._cluster.forks, self._cluster.log.term
+        report = LivenessReport(
+            (*presences, *self._gateway_presences),
+            tuple(self._recent_nodes),
+            forks.build_verification(),
+        )
+        self._gateway_presences, self._recent_nodes = [], {}
+        try:
+            self.view = await self._cluster.call_leader(LEADER_REPORT_LIVENESS, report)
+        except RequestError:
+            self.view, self._answered_term = LeaderView(), None
+        else:
+            self.report_number += term != self._answered_term
+            self._answered_term = term
+        forks.merge_verification(verification := self.view.verification)
+        self.has_leader_answered |= self._cluster.log.nonce in verification.member_nonces
+        if verification.member_nonces and not self.has_leader_answered:
+            self._is_report_due.set()
+        self.presence.update_sets(self.view.online, get_monotonic_ms())
+        for listener in self.view_listeners:
+            listener()
+        return self._answered_term is not None

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -30,6 +31,7 @@ from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
+from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
@@ -37,6 +39,7 @@ from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.bootstrap import restart_on_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.gateway.backend import GatewayBackend
 from roundledger.server.replica.key_checks import watch_keys
 from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
@@ -55,8 +58,6 @@ from roundledger.server.replica.state.snapshots import load_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
-# Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
-MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
 # A removal of data takes about 3 bytes for each contribution that read it.
 MAX_ORDER_REQUEST_BYTES = 1024 * 1024
 
@@ -119,7 +120,11 @@ class Replica:
         self._leader = Leader(
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
         )
-        self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
+        deltas = AttachedDeltas(context)
+        self._duties = DutyService(applier, self._liveness, deltas)
+        self._passes = PassService(
+            applier, signatures, partial(cluster.call_leader, peer_api.LEADER_PROPOSE)
+        )
         self._writes = WriteService(
             run, cluster, applier, signatures, history, final_rounds, voided
         )
@@ -138,6 +143,10 @@ class Replica:
             self.log, applier, history, self._liveness.presence, voided
         )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
+        self.gateway_backend = GatewayBackend(
+            *(self.service, cluster, applier, checker),
+            *(self._liveness, self._feed, self._passes, deltas),
+        )
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
@@ -165,9 +174,10 @@ class Replica:
                 self.applier.run,
                 self._liveness.run,
                 self._leader.run,
-                self._duties.run,
+                partial(self._duties.run, self.log.is_available, self._cluster.role_changes),
                 self._feed.run,
-                self._writes.run,
+                self._passes.run,
+                self.gateway_backend.run,
                 self._rechecks.run,
                 RelatedRunPoller(self._cluster, self.state).run,
                 self._checker.run,
@@ -283,11 +293,7 @@ class Replica:
         bind = self.service.bind
         bind(participation.ENROLL, self._writes.enroll)
         bind(participation.POLL_DUTIES, self._duties.poll_duties)
-        bind(
-            participation.SUBMIT_PASSES,
-            self._writes.submit_passes,
-            max_request_bytes=MAX_PASSES_REQUEST_BYTES,
-        )
+        self._passes.bind_endpoints(self.service)
         bind(participation.SUBMIT_CHALLENGE, self._writes.submit_challenge)
         bind(
             participation.SUBMIT_ORDER,

@@ -3,11 +3,12 @@
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
+from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import define_replica_endpoint
-from roundledger.protocol.signatures import Signature
+from roundledger.protocol.signatures import Signature, Signed
 
 # How long a call to another replica may make no progress.
 PEER_TIMEOUT_MS = 5_000
@@ -51,6 +52,10 @@ class LeaderView(Message, frozen=True):
     # See `Duties.busy_replica_name`.
     busy_replica_name: str | None = None
     verification: Verification = Verification()
+
+
+class PassBatch(CheckedMessage, frozen=True):
+    passes: tuple[Signed[AuditPass], ...]
 
 
 class CosignReply(Message, frozen=True):

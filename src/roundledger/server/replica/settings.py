@@ -24,6 +24,8 @@ class ReplicaSettings(Struct, frozen=True, forbid_unknown_fields=True):
     min_round_share_percent: Annotated[int, Meta(ge=0, le=100)] = 40
     # An aggregator's report counts as a confirmation for this long.
     report_timeout_ms: Positive = 2_000
+    # The processes that serve clients. By default, it follows the fleet and the machine's cores.
+    gateway_count: Annotated[int, Meta(ge=0, le=64)] | None = None
     log: LogSettings = LogSettings()
 
     def compute_tick_interval_ms(self, round_ms: int) -> int:

@@ -1,6 +1,7 @@
 """The long poll through which participants learn what to do."""
 
 import asyncio
+from collections.abc import Callable
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger import duties
@@ -11,51 +12,50 @@ from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import OpenRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
-from roundledger.protocol.takedowns import hash_exclusions
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.polls import ParkedPolls
-from roundledger.server.replica.api.attached_deltas import AttachedDeltas
+from roundledger.server.replica.api.attached_deltas import DeltaCache
 from roundledger.server.replica.api.duty_versions import DutyVersions
-from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
-from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.api.ledger_source import LedgerSource
+from roundledger.server.replica.cluster import BRIEF_WAIT_MS
+from roundledger.server.replica.liveness import PollTracker
+from roundledger.server.waiting import ChangeNotifier
 
 # Allows for clones of a key, and for polls whose connection broke unnoticed.
 MAX_POLLS_PER_PARTICIPANT = 32
 
 
 class DutyService:
-    def __init__(
-        self, cluster: Cluster, applier: Applier, liveness: LivenessReporter, deltas: AttachedDeltas
-    ) -> None:
-        self._cluster = cluster
-        self._applier = applier
-        self._state = applier.state
+    def __init__(self, ledger: LedgerSource, liveness: PollTracker, deltas: DeltaCache) -> None:
+        self._ledger = ledger
+        self._state = ledger.state
         self._liveness = liveness
         self._deltas = deltas
         self._has_opened_round = asyncio.Event()
-        self._versions = DutyVersions(applier.state)
-        self._limiter = KeyLimiter(lambda: applier.state.position)
+        self._versions = DutyVersions(ledger.state)
+        self.limiter = KeyLimiter(lambda: ledger.state.position)
         # All three by participant index.
         self._served_versions: dict[int, int] = {}
         self._verified_presences: dict[int, Signed[Presence]] = {}
         self._polls: ParkedPolls[int] = ParkedPolls()
         self._leader_blocker_code: str | None = None
-        applier.entry_listeners.append(self._observe_entry)
+        ledger.entry_listeners.append(self._observe_entry)
         liveness.view_listeners.append(self._observe_leader_view)
 
     def count_parked_polls(self) -> int:
         return len(self._polls)
 
-    async def run(self) -> None:
-        await run_concurrently([self._announce_rounds(), self._end_polls_in_outages()])
+    async def run(self, is_available: Callable[[], bool], changes: ChangeNotifier) -> None:
+        """`changes` is notified whenever the result of `is_available` changes."""
+        await run_concurrently(
+            [self._announce_rounds(), self._end_polls_in_outages(is_available, changes)]
+        )
 
     async def _announce_rounds(self) -> None:
         while True:
@@ -65,24 +65,25 @@ class DutyService:
                 await self._deltas.fetch_deltas(commit, len(self._state.active_hosts))
             self._polls.wake_polls(None)
 
-    async def _end_polls_in_outages(self) -> None:
+    async def _end_polls_in_outages(
+        self, is_available: Callable[[], bool], changes: ChangeNotifier
+    ) -> None:
         """End the parked polls whenever this replica stops serving for longer than an election."""
-        log, role_changes = self._cluster.log, self._cluster.role_changes
         while True:
-            await role_changes.wait_until(lambda: not log.is_available(), None)
-            if not await role_changes.wait_until(log.is_available, BRIEF_WAIT_MS):
+            await changes.wait_until(lambda: not is_available(), None)
+            if not await changes.wait_until(is_available, BRIEF_WAIT_MS):
                 self._polls.wake_polls(None)
-                await role_changes.wait_until(log.is_available, None)
+                await changes.wait_until(is_available, None)
 
     async def poll_duties(self, request: PollRequest) -> Duties:
         index = request.presence.body.participant_index
-        async with self._limiter.track_request(index) as tracked:
+        async with self.limiter.track_request(index) as tracked:
             await self._wait_for_duties(request)
             version = self._versions.get_version(index)
             tracked.has_effect = self._served_versions.get(index) != version
             self._served_versions[index] = version
         if not tracked.has_effect:  # The limiter may have waited.
-            await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
+            await self._ledger.wait_for_index(request.min_log_index, timeout_ms=0)
         return self._build_duties(index, request)
 
     async def _wait_for_duties(self, request: PollRequest) -> None:
@@ -90,21 +91,21 @@ class DutyService:
         index = presence.participant_index
         if self._verified_presences.get(index) != request.presence:
             # A ledger that has lost the enrollment must not make the participant leave.
-            await self._applier.wait_for_index(request.min_log_index)
+            await self._ledger.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
-        await self._applier.wait_for_index(request.min_log_index)
+        await self._ledger.wait_for_index(request.min_log_index)
         self._liveness.start_poll(presence)
         try:
             if request.wait_ms and request.known_version == self._versions.get_version(index):
                 await self._park_poll(index, min(request.wait_ms, MAX_WAIT_MS))
-                await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
+                await self._ledger.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(presence)
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index
         if index not in state.participants:
-            await self._applier.synchronize()
+            await self._ledger.synchronize()
         await self._polls.pacer.wait_for_turn()
         verify_signature(state.run_id, presence, get_public_key(state, index))
         self._verified_presences[index] = presence
@@ -135,21 +136,18 @@ class DutyService:
         state = self._state
         if participant_index not in state.active_auditors:
             return ()
-        queues = self._applier.memoize("audit_queues", lambda: get_audit_queues(state))
+        queues = self._ledger.memoize("audit_queues", lambda: get_audit_queues(state))
         return list_audit_tasks(state, queues, participant_index)
 
     def _describe_delay(self) -> str | None:
-        blocker = self._applier.memoize("open_blocker", lambda: find_open_blocker(self._state))
+        blocker = self._ledger.memoize("open_blocker", lambda: find_open_blocker(self._state))
         blocker = self._liveness.view.round_blocker or blocker
         return blocker.message if blocker else None
-
-    def _hash_exclusions(self) -> Digest:
-        return self._applier.memoize("exclusions", lambda: hash_exclusions(self._state.exclusions))
 
     def _build_duties(self, index: ParticipantIndex, request: PollRequest) -> Duties:
         state = self._state
         round_, open_slots = duties.find_open_slots(state, index)
-        assignment = duties.build_assignment(state, self._applier.estimate_time_ms(), round_)
+        assignment = duties.build_assignment(state, self._ledger.estimate_time_ms(), round_)
         is_head_new = round_ is not None and round_.base.commit != state.head_commit
         return Duties(
             position=state.position,
@@ -173,6 +171,8 @@ class DutyService:
             head_commit=state.head_commit if is_head_new else None,
             busy_replica_name=self._liveness.view.busy_replica_name,
             host_count=len(state.active_hosts),
-            exclusions_digest=self._hash_exclusions() if state.exclusions else None,
+            exclusions_digest=self._ledger.memoize(
+                "amendments", lambda: state.amendments.compute_named_digest()
+            ),
             move_timeout_ms=state.amended_policy.move_timeout_ms if state.amended_policy else None,
         )

@@ -71,6 +71,7 @@ class DutyVersions:
                 | entries.RecordVerdict()
                 | entries.RecordEquivocation()
                 | entries.RecordVariation()
+                | entries.PresumeFakes()
             ):
                 previous_parties = self._dispute_parties
                 self._dispute_parties = self._list_dispute_parties()

@@ -55,7 +55,7 @@ class FeedService:
         position = state.position
         last_index = min(position.log_index, first_index + request.max_count - 1)
         async with self._read_permits:
-            entries = await self._read_range(first_index, last_index)
+            entries = await self.read_range(first_index, last_index)
         if not entries:
             return EntriesReply(position, entries)
         indexes = first_index - 1, first_index - 1 + len(entries)
@@ -83,7 +83,7 @@ class FeedService:
             raise self._cluster.build_stall_error()
         # A lagging follower would advance its anchor on a ledger that the others reject.
         self._cluster.forks.require_activity(Activity.READ)
-        entries = await self._read_range(first_index, position.log_index) if first_index else ()
+        entries = await self.read_range(first_index, position.log_index) if first_index else ()
         return nodes.FollowReply(
             position, entries, leader_name, term, self._checker.get_confirmed_check()
         )
@@ -117,7 +117,7 @@ class FeedService:
                 f"the ledger of {self._cluster.node_name} lacks the committed entry {log_index}"
             )
 
-    async def _read_range(self, first_index: int, last_index: int) -> tuple[bytes, ...]:
+    async def read_range(self, first_index: int, last_index: int) -> tuple[bytes, ...]:
         if last_index < first_index:
             return ()
         entries = await self._log.read_entries(first_index, MAX_REPLY_BYTES)

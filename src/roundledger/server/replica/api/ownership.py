@@ -70,5 +70,9 @@ class OwnershipService:
         await self._applier.prepare_read(request)
         state = self._state
         return ownership.Takedowns(
-            state.position, state.last_opened_round, state.exclusions, state.removed_chunks
+            state.position,
+            state.last_opened_round,
+            state.exclusions,
+            state.removed_chunks,
+            state.training_amendments,
         )

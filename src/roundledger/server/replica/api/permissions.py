@@ -2,16 +2,18 @@
 
 from roundledger.protocol import draws, entries
 from roundledger.protocol.api.nodes import AggregatorReport
+from roundledger.protocol.encoding import Record
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
 
-PROPOSER_ROLES: dict[type[entries.Command], tuple[NodeRole, ...]] = {
+PROPOSER_ROLES: dict[type[Record], tuple[NodeRole, ...]] = {
     entries.RecordScreens: (NodeRole.AGGREGATOR,),
     entries.RecordEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
     entries.RecordUntriedEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
     entries.SuspectEquivocation: (NodeRole.AGGREGATOR,),
     entries.RecordVerdict: (NodeRole.REFEREE,),
     entries.RecordVariation: (NodeRole.REFEREE,),
+    entries.PresumeFakes: (NodeRole.REFEREE,),
     draws.RequestRechecks: (NodeRole.REFEREE,),
     entries.RecordLateLoss: (NodeRole.REFEREE,),
     entries.RecordLoss: (NodeRole.REFEREE,),

@@ -8,25 +8,21 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import disputes, invites
-from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.ledger.audits.rechecks import can_request_recheck
-from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks
-from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
-from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
-from roundledger.protocol.contributions import Header, SignedHeader, compute_trace_commitment
+from roundledger.protocol.audits import Challenge
+from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.entries import Command
-from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order, verify_authorization
 from roundledger.protocol.orders import AddReferee, RemoveData, Retire
@@ -44,7 +40,6 @@ from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.voided_passes import VoidedPasses
-from roundledger.server.waiting import Batcher
 
 VERIFICATIONS_PER_ITERATION = 32
 # Each is an entry with two signatures. Thousands at once would outlast an election timeout.
@@ -52,13 +47,6 @@ MAX_CONCURRENT_ENROLLMENTS = 24
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
-# This many passes cost about as much as one request.
-PASSES_PER_REQUEST_COST = 64
-
-
-def _identify_pass(audit_pass: AuditPass) -> tuple[int, bytes, int]:
-    """The audits of final contributions share one `contribution_id`."""
-    return audit_pass.contribution_id, audit_pass.header_digest, audit_pass.auditor_index
 
 
 class WriteService:
@@ -86,10 +74,6 @@ class WriteService:
         invites = cluster.context.inherited_invites.values()
         self._inherited_orders = [item.probation_order for item in invites if item.probation_order]
         self._inherited_orders += cluster.context.initial_orders
-        self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
-
-    async def run(self) -> None:
-        await self._passes.run()
 
     async def enroll(self, request: participation.EnrollRequest) -> participation.EnrollReply:
         state, invite = self._state, request.enrollment.invite.body
@@ -177,34 +161,6 @@ class WriteService:
         async with self._limiter.track_request(challenge.body.challenger_index) as tracked:
             return await self._submit_command(build_command, tracked)
 
-    async def submit_passes(self, request: participation.PassesRequest) -> Reply:
-        index = request.passes[0].audit_pass.body.auditor_index if request.passes else None
-        request_count = 1 + len(request.passes) // PASSES_PER_REQUEST_COST
-        async with self._limiter.track_request(index, request_count) as tracked:
-            tracked.has_effect = await self._submit_new_passes(request)
-            return Reply(self._state.position)
-
-    async def _submit_new_passes(self, request: participation.PassesRequest) -> bool:
-        """Return whether any pass answers a pending audit."""
-        state = self._state
-        await self._applier.wait_for_index(request.min_log_index)
-        if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
-            await self._applier.synchronize()
-        # Resent passes cost one hash each, and one signature check in all.
-        unique_passes = {_identify_pass(item.audit_pass.body): item for item in request.passes}
-        passes = []
-        for presented in unique_passes.values():
-            if self._find_answered_audit(presented):
-                await self._verify_signatures(entries.RecordPasses((presented.audit_pass,)))
-                passes.append(presented.audit_pass)
-        if request.passes and not passes:
-            await self._verify_signatures(entries.RecordPasses((request.passes[0].audit_pass,)))
-        if passes:
-            if interval_ms := compute_batch_interval_ms(state):
-                await asyncio.sleep((interval_ms - get_monotonic_ms() % interval_ms) / 1000)
-            await self._passes.submit_item(passes)
-        return bool(passes)
-
     async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
         """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
         check_proposer(request.command)
@@ -261,13 +217,7 @@ class WriteService:
 
     async def _propose(self, command: Command) -> str | None:
         """Return the ledger's rejection, if any, once this replica has applied the entry."""
-        request = ProposeRequest(command)
-        if isinstance(command, entries.RecordPasses):
-            try:  # From here on, the request's checksum covers them.
-                self._signatures.verify_command(command)
-            except VerificationError as error:
-                raise UnavailableError(f"a verified pass has changed: {error}") from error
-        reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
+        reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
         await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
         return reply.rejection
 
@@ -309,31 +259,3 @@ class WriteService:
             base_commit = (await self._history.load_summaries([round_number - 1]))[0].commit
         contribution = loaded.final_round.contributions[leaf_index]
         return build_final_slot(self._state, base_commit, contribution)
-
-    def _find_answered_audit(self, presented: participation.PresentedPass) -> Audit | None:
-        """Return the pending audit that the pass answers, if there is one."""
-        run_id, step_digests = self._run.run_id, presented.step_digests
-        audit_pass = presented.audit_pass.body
-        auditor_index = audit_pass.auditor_index
-        subject = f"the step_digests of contribution {audit_pass.contribution_id}"
-        knowledge_digest = compute_knowledge_digest(run_id, auditor_index, step_digests)
-        if knowledge_digest != audit_pass.knowledge_digest:
-            raise InvalidRequestError(f"{subject} do not match knowledge_digest")
-        if audit := find_answered_audit(self._state, audit_pass):
-            header = audit.signed_header.body
-            commitment = compute_trace_commitment(run_id, header.slot, step_digests)
-            if commitment != header.trace_commitment:
-                raise InvalidRequestError(f"{subject} do not open the trace commitment")
-            if presented.audit_pass.exclusions_digest != audit.signed_header.exclusions_digest:
-                raise InvalidRequestError(f"{subject} are signed under other exclusions")
-        return audit
-
-    async def _record_passes(self, requests: list[list[Signed[AuditPass]]]) -> None:
-        passes = {
-            _identify_pass(signed_pass.body): signed_pass
-            for request in requests
-            for signed_pass in request
-            if find_answered_audit(self._state, signed_pass.body)
-        }
-        if passes:
-            await self._propose(entries.RecordPasses(tuple(passes.values())))

@@ -1,0 +1,142 @@
+"""A gateway's copy of its replica's state, and of whether that replica serves."""
+
+import asyncio
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar, cast
+
+from msgspec.structs import replace
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import Transport
+from roundledger.server.replica.cluster import BRIEF_WAIT_MS
+from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway.shared_calls import SharedCalls
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.applier import MAX_MEMOIZED_VALUES
+from roundledger.server.state_digests import StateDigests
+from roundledger.server.waiting import ChangeNotifier
+
+T = TypeVar("T")
+
+# From the start of the call that returned a view. Afterwards, requests ask the replica first.
+VIEW_LIFETIME_MS = 3 * endpoints.FOLLOW_WAIT_MS
+RETRY_DELAY_MS = 20
+
+
+class LedgerMirror:
+    """A `LedgerSource`. `run` raises `CorruptMemoryError` if the copy differs from the original."""
+
+    def __init__(
+        self, state: LedgerState, transport: Transport, replica_name: str, settings: ReplicaSettings
+    ) -> None:
+        self.state = state
+        self.applied_index: int = state.log_index
+        self.view = endpoints.ReplicaView(f"the gateway of {replica_name} has not caught up yet")
+        self.entry_listeners: list[Callable[[Outcome], None]] = []
+        self.view_listeners: list[Callable[[], None]] = []
+        # Notified after each reply of the replica, and after each failure.
+        self.changes = ChangeNotifier()
+        self.has_caught_up = False
+        self._transport = transport
+        self._replica_name = replica_name
+        self._settings = settings
+        self._view_expiry_ms = self._applied_ms = 0
+        self._digests = StateDigests()
+        self._digests.hash_state(state, self.applied_index)
+        self._barriers = SharedCalls(self._run_barrier)
+        self._memoized_values: dict[Hashable, Any] = {}
+
+    async def run(self) -> None:
+        while True:
+            request = endpoints.FollowRequest(self.applied_index + 1, self.view)
+            start_ms = get_monotonic_ms()
+            try:
+                reply = await self._transport.call(
+                    self._replica_name,
+                    endpoints.FOLLOW_REPLICA,
+                    request,
+                    timeout_ms=endpoints.CALL_TIMEOUT_MS,
+                )
+            except RequestError as error:
+                self._update_view(replace(self.view, refusal=str(error)))
+                await asyncio.sleep(RETRY_DELAY_MS / 1000)
+            else:
+                self._view_expiry_ms = start_ms + VIEW_LIFETIME_MS
+                self._apply_reply(reply)
+
+    def is_available(self) -> bool:
+        return self.view.refusal is None
+
+    def memoize(self, key: Hashable, compute_value: Callable[[], T]) -> T:
+        values = self._memoized_values
+        if key not in values:
+            if len(values) >= MAX_MEMOIZED_VALUES:
+                values.clear()
+            values[key] = compute_value()
+        return cast(T, values[key])
+
+    def estimate_time_ms(self) -> int:
+        tick_interval_ms = self._settings.compute_tick_interval_ms(self.state.policy.round_ms)
+        return self.state.time_ms + min(get_monotonic_ms() - self._applied_ms, 2 * tick_interval_ms)
+
+    async def catch_up(self) -> None:
+        """Wait for all that the replica has applied, and so for all that any gateway has shown."""
+        await self._barriers.join_call(False)
+
+    async def synchronize(self) -> None:
+        await self._barriers.join_call(True)
+
+    async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:
+        """Only the replica refuses a request, because this copy may merely be slow."""
+        state = self.state
+        is_ready = await self.changes.wait_until(
+            lambda: state.log_index >= log_index and self.is_available(), timeout_ms
+        )
+        if not is_ready or get_monotonic_ms() >= self._view_expiry_ms:
+            await self.catch_up()
+        if state.log_index < log_index:
+            raise UnavailableError(
+                f"log_index={state.log_index} is behind min_log_index={log_index}"
+            )
+
+    async def _run_barrier(self, is_linearizable: bool) -> None:
+        timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(is_linearizable)
+        reply = await self._transport.call(
+            self._replica_name, endpoints.PASS_BARRIER, request, timeout_ms=timeout_ms
+        )
+        log_index = reply.position.log_index
+        if not await self.changes.wait_until(lambda: self.applied_index >= log_index, timeout_ms):
+            raise UnavailableError(f"the gateway of {self._replica_name} is behind {log_index=}")
+
+    def _apply_reply(self, reply: endpoints.FollowReply) -> None:
+        self._applied_ms = get_monotonic_ms() - reply.elapsed_ms
+        numbered = list(enumerate(reply.entries, self.applied_index + 1))
+        check_index = max((index for index, payload in numbered if not payload), default=0)
+        for log_index, encoded_entry in numbered:
+            outcome = apply_entry(self.state, encoded_entry)
+            self.applied_index = log_index
+            self._memoized_values.clear()
+            if log_index == check_index:
+                self._digests.hash_state(self.state, log_index)
+            for listener in self.entry_listeners:
+                listener(outcome)
+        check = reply.state_check
+        if self.state.log_index != self.applied_index or (
+            check
+            and is_intact(check)
+            and self._digests.contradicts(check, self.state, self.applied_index)
+        ):
+            raise CorruptMemoryError(f"the state differs from that of {self._replica_name}")
+        self.has_caught_up |= self.applied_index >= reply.position.log_index
+        self._update_view(reply.view)
+
+    def _update_view(self, view: endpoints.ReplicaView) -> None:
+        self.view = view
+        for listener in self.view_listeners:
+            listener()
+        self.changes.notify()

@@ -1,0 +1,142 @@
+"""Assembles a gateway. It answers polls and verifies passes, and relays all other requests."""
+
+import asyncio
+from functools import partial
+from typing import Any
+
+from roundledger.concurrency import retry_until_success
+from roundledger.network.openapi import list_public_endpoints
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.participation import POLL_DUTIES, SUBMIT_PASSES, Presence
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import Position, RequestError
+from roundledger.protocol.rpc import CheckedTransport, Endpoint, Service, Transport
+from roundledger.server.key_limits import KeyLimiter
+from roundledger.server.replica.api.attached_deltas import DeltaCache
+from roundledger.server.replica.api.duties import DutyService
+from roundledger.server.replica.api.passes import PassService
+from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway.mirror import RETRY_DELAY_MS, LedgerMirror
+from roundledger.server.replica.gateway.relay import Relay
+from roundledger.server.replica.leader.entry_checks import SignatureCache
+from roundledger.server.replica.liveness import PollTracker
+from roundledger.server.replica.peer_api import LeaderView
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.snapshots import decode_snapshot
+
+
+class Gateway:
+    """Until it has a current copy of the state, it relays polls and passes too."""
+
+    def __init__(
+        self,
+        run: Run,
+        settings: ReplicaSettings,
+        transport: Transport,
+        replica_name: str,
+        request_limits: dict[str, int],
+    ) -> None:
+        self.mirror: LedgerMirror | None = None
+        self.replica_name = replica_name
+        self._run = run
+        self._settings = settings
+        self._transport = CheckedTransport(transport)
+        self._relay = Relay(transport, replica_name)
+        self._duties: DutyService | None = None
+        self._limiters: list[KeyLimiter] = []
+        self.service = Service(self._get_position)
+        # Its positions are checked against the copy. The replica has checked the relayed ones.
+        self._local_service = Service(
+            self._get_position, lambda: self.mirror.applied_index if self.mirror else 0
+        )
+        for endpoint in list_public_endpoints():
+            if max_bytes := request_limits.get(endpoint.name):
+                is_local = endpoint in (POLL_DUTIES, SUBMIT_PASSES)
+                handler = self._serve_request if is_local else self._relay.relay_request
+                self.service.bind(endpoint, partial(handler, endpoint), max_request_bytes=max_bytes)
+
+    def count_parked_polls(self) -> int:
+        return self._duties.count_parked_polls() if self._duties else 0
+
+    def divide_limits(self, process_count: int) -> None:
+        for limiter in self._limiters:
+            limiter.process_count = process_count
+
+    async def run(self) -> None:
+        snapshot = await retry_until_success(
+            partial(self.call_replica, endpoints.GET_SNAPSHOT, Empty()),
+            RequestError,
+            RETRY_DELAY_MS,
+        )
+        state = decode_snapshot(self._run, snapshot.data).state
+        del snapshot
+        mirror = LedgerMirror(state, self._transport, self.replica_name, self._settings)
+        polls, deltas = _RelayedPolls(self, mirror), _RelayedDeltas(self, self._run)
+        duties = self._duties = DutyService(mirror, polls, deltas)
+        propose = partial(self.call_replica, endpoints.RECORD_PASSES)
+        passes = PassService(mirror, SignatureCache(self._run, state), propose)
+        self._local_service.bind(POLL_DUTIES, duties.poll_duties)
+        passes.bind_endpoints(self._local_service)
+        self.mirror, self._limiters = mirror, [duties.limiter, passes.limiter]
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(duties.run(mirror.is_available, mirror.changes))
+            tasks.create_task(passes.run())
+            tasks.create_task(polls.send_reports())
+            tasks.create_task(mirror.run())
+
+    async def call_replica(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
+        return await self._transport.call(
+            self.replica_name, endpoint, request, timeout_ms=endpoints.CALL_TIMEOUT_MS
+        )
+
+    def _get_position(self) -> Position:
+        return self.mirror.state.position if self.mirror else Position(0, 0)
+
+    async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
+        if not (self.mirror and self.mirror.has_caught_up):
+            return await self._relay.relay_request(endpoint, request)
+        if endpoint is POLL_DUTIES:  # A pass reaches the replica, or a barrier, in any case.
+            await self.mirror.catch_up()
+        return await self._local_service.dispatch(endpoint, request)
+
+
+class _RelayedPolls(PollTracker):
+    def __init__(self, gateway: Gateway, mirror: LedgerMirror) -> None:
+        super().__init__()
+        self._gateway = gateway
+        self._mirror = mirror
+        mirror.view_listeners.append(self._observe_view)
+
+    def _observe_view(self) -> None:
+        view = self._mirror.view
+        self.view = LeaderView(view.round_blocker, busy_replica_name=view.busy_replica_name)
+        if view.report_number != self._reported_number:
+            self._is_report_due.set()
+        for listener in self.view_listeners:
+            listener()
+
+    def _get_report_number(self) -> int:
+        return self._mirror.view.report_number
+
+    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+        try:
+            if presences:
+                report = endpoints.PresenceReport(presences)
+                await self._gateway.call_replica(endpoints.REPORT_PRESENCES, report)
+        except RequestError:
+            return False
+        return True
+
+
+class _RelayedDeltas(DeltaCache):
+    def __init__(self, gateway: Gateway, run: Run) -> None:
+        super().__init__(run.manifest)
+        self._gateway = gateway
+
+    async def fetch_deltas(self, commit: CommittedRound, host_count: int) -> None:
+        try:
+            reply = await self._gateway.call_replica(endpoints.GET_DELTAS, Empty())
+        except RequestError:
+            return  # Hosts download the deltas themselves.
+        self.digests, self.deltas = reply.digests, reply.deltas

@@ -1,0 +1,251 @@
+"""Starts as many gateways as the run and the machine warrant, and gives them the connections."""
+
+import asyncio
+import logging
+import os
+import secrets
+import socket
+import sys
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from roundledger.concurrency import TaskScope, get_monotonic_ms
+from roundledger.network import runtime
+from roundledger.network.http_connections import (
+    ADDRESS_MS_PER_ITERATION,
+    READER_REQUESTS_PER_ITERATION,
+    ROUND_REQUESTS_PER_ITERATION,
+)
+from roundledger.network.http_pages import Page
+from roundledger.network.http_server import HttpServer
+from roundledger.network.peer_handshake import PeerIdentity
+from roundledger.network.peer_server import PeerServer
+from roundledger.network.scheduler import FairScheduler
+from roundledger.network.settings import HttpSettings, PeerSettings
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.encoding import MEBIBYTE
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import NodeRole, caller_node_name
+from roundledger.protocol.signatures import KeySeed, SigningKey
+from roundledger.server.health.certificate import ServerCertificate
+from roundledger.server.health.settings import HealthSettings
+from roundledger.server.node import NodeContext
+from roundledger.server.replica.gateway import control, endpoints
+from roundledger.server.replica.gateway.child import GatewayChild
+from roundledger.server.replica.node import Replica
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.serving import count_memory_connections
+
+CLIENTS_PER_GATEWAY = 2_000
+MAX_GATEWAY_COUNT = 8
+# The other half of the machine is for the replica itself, and for an aggregator beside it.
+CORES_PER_GATEWAY = 2
+MIN_CORE_COUNT = 3
+MEMORY_BYTES_PER_GATEWAY = 2048 * MEBIBYTE
+MIN_RESTART_DELAY_MS = 100
+MAX_RESTART_DELAY_MS = 60_000
+# A gateway ends connections while it has more than this multiple of the mean, plus this margin.
+MAX_LOAD_FACTOR = 1.2
+LOAD_MARGIN_CONNECTIONS = 100
+_STALL_METRIC = "roundledger_gateway_longest_stall_seconds"
+# Each process has an estimate of its own, and their sum means nothing.
+_RATE_METRIC = "roundledger_link_bytes_per_second"
+
+logger = logging.getLogger(__name__)
+
+
+class ProcessSettings(Protocol):
+    """The tables of node.toml that a gateway uses."""
+
+    @property
+    def http(self) -> HttpSettings: ...
+
+    @property
+    def health(self) -> HealthSettings: ...
+
+    @property
+    def replica(self) -> ReplicaSettings: ...
+
+
+def compute_gateway_count(client_count: int, core_count: int, memory_bytes: int) -> int:
+    return min(
+        client_count // CLIENTS_PER_GATEWAY,
+        core_count // CORES_PER_GATEWAY if core_count >= MIN_CORE_COUNT else 0,
+        memory_bytes // MEMORY_BYTES_PER_GATEWAY,
+        MAX_GATEWAY_COUNT,
+    )
+
+
+def _draw_seed() -> KeySeed:
+    return KeySeed(secrets.token_bytes(32))
+
+
+class GatewayPool:
+    """The replica's own `server` keeps each connection that no gateway can take."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        context: NodeContext,
+        settings: ProcessSettings,
+        server: HttpServer,
+        certificate: ServerCertificate | None,
+        build_metrics_page: Callable[[], Page],
+    ) -> None:
+        self._replica = replica
+        self._context = context
+        self._settings = settings
+        self._node_name = NodeRole.REPLICA.format_name(context.node_index)
+        self._server = server
+        self._certificate = certificate
+        self._build_metrics_page = build_metrics_page
+        self._memory_bytes = runtime.read_memory_limit_bytes()
+        key = SigningKey(_draw_seed())
+        self._identity = PeerIdentity(context.run.run_id, self._node_name, key, {})
+        self._gateway_count = self._restart_count = 0
+        self._children: dict[str, GatewayChild] = {}
+        self._ended_counters: Counter[str] = Counter()
+        # By the HTTP method. Relayed requests take turns as they would at `server`.
+        self._schedulers = {
+            "GET": FairScheduler(READER_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
+            "POST": FairScheduler(ROUND_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
+        }
+        self._service = replica.gateway_backend.service
+        self._service.bind(endpoints.RELAY_REQUEST, self._schedule_request)
+        self._service.bind(control.REPORT_LOAD, self._record_load)
+        self._service.bind(control.GET_METRICS, self._get_metrics)
+        server.listener.divert_connection = self._divert_connection
+
+    async def run(self) -> None:
+        while not self._count_needed_gateways():  # noqa: ASYNC110
+            await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
+        listener = socket.create_server(("127.0.0.1", 0))
+        address = "{}:{}".format(*listener.getsockname())
+        settings = PeerSettings(silence_timeout_ms=endpoints.CALL_TIMEOUT_MS)
+        async with TaskScope() as scope:
+            peer_server = PeerServer(self._service, self._identity, settings)
+            scope.create_task(peer_server.serve(listener, None))
+            while True:
+                for index in range(self._gateway_count, self._count_needed_gateways()):
+                    self._gateway_count = index + 1
+                    scope.create_task(self._supervise_gateway(f"gateway-{index}", address))
+                has_gateway = any(item.takes_connections() for item in self._children.values())
+                self._server.surplus_connection_count = sys.maxsize if has_gateway else 0
+                await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
+
+    def add_metrics(self, metrics: dict[str, float]) -> dict[str, float]:
+        """Return the replica's own `metrics` plus the latest ones of its gateways."""
+        totals = Counter(metrics)
+        totals.update(self._ended_counters)
+        for child in self._children.values():
+            totals.update({name: x for name, x in child.metrics.items() if name != _RATE_METRIC})
+        stalls = (child.metrics.get(_STALL_METRIC, 0) for child in self._children.values())
+        return {
+            **totals,
+            _STALL_METRIC: max(stalls, default=0),
+            "roundledger_gateway_processes": sum(bool(c.metrics) for c in self._children.values()),
+            "roundledger_gateway_restarts_total": self._restart_count,
+        }
+
+    def _count_needed_gateways(self) -> int:
+        if (count := self._settings.replica.gateway_count) is not None:
+            return count
+        state, children = self._replica.state, self._children.values()
+        client_count = max(
+            *(state.policy.start_host_count, len(state.active_hosts), len(state.active_auditors)),
+            self._server.count_connections() + sum(child.connection_count for child in children),
+        )
+        return compute_gateway_count(client_count, self._context.core_count, self._memory_bytes)
+
+    def _divert_connection(self, connection: socket.socket) -> bool:
+        children = [child for child in self._children.values() if child.takes_connections()]
+        if children:
+            min(children, key=lambda child: child.connection_count).add_connection(connection)
+        return bool(children)
+
+    async def _supervise_gateway(self, name: str, address: str) -> None:
+        delay_ms = MIN_RESTART_DELAY_MS
+        while True:
+            start_ms = get_monotonic_ms()
+            try:
+                cause = await self._run_gateway(name, address)
+            except OSError as error:
+                cause = f"it cannot start: {error.strerror}"
+            if get_monotonic_ms() - start_ms > MAX_RESTART_DELAY_MS:
+                delay_ms = MIN_RESTART_DELAY_MS
+            self._restart_count += 1
+            message = f"{name} starts again, because {cause}; other processes serve its clients"
+            self._context.problems.report_problem("gateway_failing", message, subject=name)
+            await asyncio.sleep(delay_ms / 1000)
+            delay_ms = min(2 * delay_ms, MAX_RESTART_DELAY_MS)
+
+    async def _run_gateway(self, name: str, address: str) -> str:
+        child = self._children[name] = GatewayChild()
+        try:
+            return await child.run(partial(self._build_setup, name, address))
+        finally:
+            del self._children[name]
+            counters = {key: x for key, x in child.metrics.items() if key.endswith("_total")}
+            self._ended_counters.update(counters)
+            for connection in child.sender.unsent_connections:
+                if not self._divert_connection(connection):
+                    connection.close()
+
+    def _build_setup(self, name: str, address: str, descriptor: int) -> control.GatewaySetup:
+        seed, settings, certificate = _draw_seed(), self._settings, self._certificate
+        self._identity.peer_keys[name] = SigningKey(seed).public_key
+        max_connections = min(settings.http.max_connections, count_memory_connections())
+        certificate_setup = None
+        if certificate:
+            certificate_setup = control.CertificateSetup(
+                str(certificate.chain_path),
+                str(certificate.key_path),
+                certificate.encode_leaf(),
+                settings.health.self_check_interval_ms,
+            )
+        return control.GatewaySetup(
+            manifest=self._context.run.signed_manifest,
+            replica_name=self._node_name,
+            replica_address=address,
+            replica_key=self._identity.key.public_key,
+            gateway_name=name,
+            gateway_seed=seed,
+            replica_pid=os.getpid(),
+            channel_descriptor=descriptor,
+            replica_settings=settings.replica,
+            http_settings=replace(settings.http, max_connections=max_connections),
+            request_limits=self._replica.gateway_backend.list_request_limits(),
+            certificate=certificate_setup,
+        )
+
+    async def _record_load(self, report: control.LoadReport) -> control.LoadShare:
+        if (child := self._children.get(name := caller_node_name.get())) is None:
+            raise UnavailableError(f"{name} has ended")
+        if not child.metrics:
+            logger.info("%s serves clients", name)
+            self._context.problems.clear_problem("gateway_failing", subject=name)
+        child.record_load(report.metrics)
+        counts = [c.connection_count for c in self._children.values() if c.takes_connections()]
+        mean_count = sum(counts) // max(1, len(counts))
+        max_count = MAX_LOAD_FACTOR * mean_count + LOAD_MARGIN_CONNECTIONS
+        surplus_count = child.connection_count - mean_count
+        is_overloaded = child.takes_connections() and child.connection_count > max_count
+        leaf = self._certificate.encode_leaf() if self._certificate else b""
+        return control.LoadShare(self._gateway_count, surplus_count if is_overloaded else 0, leaf)
+
+    async def _get_metrics(self, _: Empty) -> control.PageReply:
+        await self._schedulers["GET"].wait_for_turn(caller_node_name.get())
+        page = self._build_metrics_page()
+        return control.PageReply(page.body, page.header_lines)
+
+    async def _schedule_request(self, request: endpoints.RelayRequest) -> endpoints.RelayReply:
+        binding = self._replica.service.bindings.get(request.endpoint_name)
+        if binding and (route := binding.endpoint.route):
+            scheduler = self._schedulers[route.method]
+            if not scheduler.try_start_turn(request.address):
+                await scheduler.wait_for_turn(request.address)
+        return await self._replica.gateway_backend.answer_client(request)

@@ -1,0 +1,143 @@
+"""The process of one gateway. Its replica starts it, and writes a `GatewaySetup` to its input."""
+
+import asyncio
+import logging
+import math
+import socket
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from roundledger.network import runtime
+from roundledger.network.child_processes import exit_with_parent
+from roundledger.network.http_pages import Page
+from roundledger.network.http_server import HttpServer
+from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
+from roundledger.network.peer_handshake import PeerIdentity
+from roundledger.network.peer_transport import PeerTransport
+from roundledger.network.settings import PeerSettings
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.manifest import verify_manifest
+from roundledger.protocol.replies import RequestError
+from roundledger.protocol.signatures import PublicKey, SigningKey
+from roundledger.server import serving
+from roundledger.server.constants import Constants
+from roundledger.server.dashboard.routes import add_dashboard_routes
+from roundledger.server.garbage_collection import collect_garbage_periodically
+from roundledger.server.health.certificate import ServerCertificate
+from roundledger.server.problems import ProblemRegistry
+from roundledger.server.replica.gateway import control
+from roundledger.server.replica.gateway.endpoints import CALL_TIMEOUT_MS
+from roundledger.server.replica.gateway.handoff import receive_connections
+from roundledger.server.replica.gateway.node import Gateway
+from roundledger.server.stalls import StallMeter
+from roundledger.server.telemetry import configure_logging
+
+logger = logging.getLogger("roundledger.server.replica.gateway.process")
+
+
+def _load_certificate(setup: control.CertificateSetup) -> ServerCertificate:
+    certificate = ServerCertificate(Path(setup.chain_path), Path(setup.key_path))
+    if certificate.encode_leaf() != setup.leaf:
+        raise ConfigurationError(f"{setup.chain_path} is not the certificate that the node serves")
+    return certificate
+
+
+async def _report_load(
+    gateway: Gateway,
+    server: HttpServer,
+    stalls: StallMeter,
+    apply_share: Callable[[control.LoadShare], None],
+) -> None:
+    process = psutil.Process()
+    while True:
+        metrics = server.collect_metrics() | {
+            "roundledger_replica_parked_polls": gateway.count_parked_polls(),
+            "roundledger_gateway_cpu_seconds_total": time.process_time(),
+            "roundledger_gateway_resident_bytes": process.memory_info().rss,
+            "roundledger_gateway_longest_stall_seconds": stalls.get_longest_seconds(),
+        }
+        with suppress(RequestError):
+            share = await gateway.call_replica(control.REPORT_LOAD, control.LoadReport(metrics))
+            apply_share(share)
+        await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
+
+
+async def _serve_clients(setup: control.GatewaySetup) -> None:
+    run, name = verify_manifest(setup.manifest, setup.manifest.body.owner_key), setup.replica_name
+    key = SigningKey(setup.gateway_seed)
+    identity = PeerIdentity(run.run_id, setup.gateway_name, key, {name: setup.replica_key})
+    peer_settings = PeerSettings(silence_timeout_ms=CALL_TIMEOUT_MS)
+    transport = PeerTransport({name: setup.replica_address}, identity, peer_settings, None)
+    gateway = Gateway(run, setup.replica_settings, transport, name, setup.request_limits)
+
+    def find_key(index: ParticipantIndex) -> PublicKey | None:
+        return serving.find_active_key(gateway.mirror.state, index) if gateway.mirror else None
+
+    async def fetch_metrics() -> Page:
+        reply = await gateway.call_replica(control.GET_METRICS, Empty())
+        return Page(reply.body, reply.header_lines)
+
+    server = HttpServer(gateway.service, setup.http_settings, run.run_id, find_key)
+    server.add_page("/metrics", fetch_metrics)
+    server.add_page(OPENAPI_PATH, build_openapi_page)
+    add_dashboard_routes(server)
+    certificate, watchers, reload_requested = None, [], asyncio.Event()
+    if setup.certificate:
+        certificate = _load_certificate(setup.certificate)
+        interval_ms, use_context = setup.certificate.check_interval_ms, server.replace_tls_context
+        # The replica reports the problems of these files.
+        problems = ProblemRegistry()
+        watchers = [certificate.watch_files(reload_requested, interval_ms, problems, use_context)]
+
+    # Each process has its own limit on open files, which may be below its part of the connections.
+    descriptor_count = runtime.raise_file_limit() * serving.CLIENT_DESCRIPTOR_FRACTION
+    min_part_count = math.ceil(setup.http_settings.max_connections / descriptor_count)
+
+    def apply_share(share: control.LoadShare) -> None:
+        gateway.divide_limits(share.process_count)
+        server.divide_limits(share.process_count)
+        server.listener.share.divide_capacity(max(share.process_count, min_part_count))
+        server.surplus_connection_count = share.surplus_connection_count
+        if certificate and certificate.encode_leaf() != share.leaf:
+            reload_requested.set()
+
+    constants, stalls = Constants(), StallMeter()
+    constants.add_values(manifest=run, setup=setup)
+    runtime.tune_garbage_collector()
+    connections = receive_connections(socket.socket(fileno=setup.channel_descriptor))
+    await serving.run_until_signal(
+        gateway.run(),
+        server.serve(connections, certificate.context if certificate else None),
+        _report_load(gateway, server, stalls, apply_share),
+        serving.track_connection_count(server),
+        constants.watch_values(),
+        stalls.run(),
+        collect_garbage_periodically(),
+        *watchers,
+    )
+
+
+def main() -> None:
+    setup = decode(sys.stdin.buffer.read(), control.GatewaySetup)
+    exit_with_parent(setup.replica_pid)
+    configure_logging(f"{setup.replica_name}/{setup.gateway_name}")
+    logging.getLogger("roundledger.network").setLevel(logging.WARNING)
+    runtime.skip_exit_collection()
+    try:
+        uvloop.run(_serve_clients(setup))
+    except Exception:
+        logger.exception("the gateway failed")
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

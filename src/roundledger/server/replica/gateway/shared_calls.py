@@ -1,0 +1,43 @@
+"""Lets any number of clients share one call of a gateway to its replica."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Hashable
+from typing import Generic, TypeVar
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.protocol.replies import ErrorReply, Position, RequestError, build_error
+from roundledger.server.caching import LruCache
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+ValueT = TypeVar("ValueT")
+
+# It bounds the replica's work for a key, and what sharing adds to a request's latency.
+CALL_INTERVAL_MS = 20
+MAX_SPACED_KEY_COUNT = 256
+
+
+class SharedCalls(Generic[KeyT, ValueT]):
+    """Each caller gets the result of a call that starts after its own, so none is stale."""
+
+    def __init__(self, call: Callable[[KeyT], Awaitable[ValueT]]) -> None:
+        self._call = call
+        self._unstarted_tasks: dict[KeyT, asyncio.Task[ValueT | ErrorReply]] = {}
+        self._due_ms: LruCache[KeyT, int] = LruCache(MAX_SPACED_KEY_COUNT)
+
+    async def join_call(self, key: KeyT) -> ValueT:
+        if (task := self._unstarted_tasks.get(key)) is None:
+            task = self._unstarted_tasks[key] = asyncio.create_task(self._run_call(key))
+        if isinstance(result := await asyncio.shield(task), ErrorReply):
+            raise build_error(result)  # One exception object would collect every traceback.
+        return result
+
+    async def _run_call(self, key: KeyT) -> ValueT | ErrorReply:
+        due_ms = self._due_ms.get(key)
+        if due_ms is not None and (delay_ms := due_ms - get_monotonic_ms()) > 0:
+            await asyncio.sleep(min(delay_ms, CALL_INTERVAL_MS) / 1000)
+        del self._unstarted_tasks[key]
+        self._due_ms.put(key, get_monotonic_ms() + CALL_INTERVAL_MS)
+        try:
+            return await self._call(key)
+        except RequestError as error:
+            return error.build_reply(Position(0, 0))

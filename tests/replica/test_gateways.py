@@ -1,0 +1,205 @@
+"""A gateway answers as its replica would, and shields it from the number of its clients."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api import participation, reads
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway.pool import compute_gateway_count
+from tests.replica.cluster import AUDITOR, ReplicaCluster
+from tests.simulation.gateways import SimulatedGateways
+from tests.simulation.loop import wait_until
+
+GIBIBYTE = 1024**3
+
+
+class GatewayCluster(ReplicaCluster):
+    """Each replica has two gateways, and `call_gateway` selects one."""
+
+    def __init__(self):
+        super().__init__()
+        self.errors, self.call_counts = [], Counter()
+        self.gateways = SimulatedGateways(self, 2, lambda _, error: not self.errors.append(error))
+        self.gateways.network.long_delay_rate = 0
+        self.gateways.network.observe_call = lambda *call: self.call_counts.update([call[2]])
+
+    def serve_node(self, name, node, process):
+        super().serve_node(name, node, process)
+        self.gateways.start_gateways(name)
+
+    def get_gateway(self, name, index=0):
+        return self.gateways.members[name][f"{name}/gateway-{index}"]
+
+    async def wait_for_mirrors(self):
+        def have_all_caught_up():
+            members = [item for items in self.gateways.members.values() for item in items.values()]
+            return all(gateway.mirror and gateway.mirror.has_caught_up for gateway, _ in members)
+
+        await wait_until(have_all_caught_up)
+
+    async def call_gateway(self, name, endpoint, request, index=0):
+        gateway, process = self.get_gateway(name, index)
+        return await process.create_task(gateway.service.dispatch(endpoint, request))
+
+    async def poll_gateway(self, name, *arguments, **options):
+        request = replace(self.build_poll(*arguments, **options), min_log_index=0)
+        return await self.call_gateway(name, participation.POLL_DUTIES, request)
+
+
+def simulate_gateways(scenario):
+    def run_test():
+        cluster = GatewayCluster()
+
+        async def run_scenario():
+            await cluster.wait_for_mirrors()
+            await scenario(cluster, cluster.list_follower_names()[0])
+            assert not cluster.errors
+
+        cluster.run_scenario(run_scenario)
+
+    return run_test
+
+
+@pytest.mark.parametrize(
+    ("client_count", "core_count", "memory_gib", "expected"),
+    [
+        (600, 32, 128, 0),
+        (20_000, 2, 128, 0),
+        (20_000, 32, 1, 0),
+        (2_000, 4, 16, 1),
+        (6_000, 32, 128, 3),
+        (20_000, 8, 32, 4),
+        (60_000, 64, 256, 8),
+    ],
+)
+def test_count_follows_the_run_and_the_machine(client_count, core_count, memory_gib, expected):
+    assert compute_gateway_count(client_count, core_count, memory_gib * GIBIBYTE) == expected
+
+
+@simulate_gateways
+async def test_polls_and_passes_are_not_relayed(cluster, name):
+    await cluster.commit_round()
+    cluster.call_counts.clear()
+    version, audits = None, ()
+    while not audits:
+        duties = await cluster.poll_gateway(name, AUDITOR, version, wait_ms=1_000)
+        version, audits = duties.version, duties.audits
+    commands = cluster.record_commands()
+    forged = cluster.build_pass(audits[0])
+    forged = replace(forged, audit_pass=replace(forged.audit_pass, signature=bytes(64)))
+    with pytest.raises(InvalidRequestError, match="signature"):
+        request = participation.PassesRequest((forged,))
+        await cluster.call_gateway(name, participation.SUBMIT_PASSES, request)
+    passes = tuple(map(cluster.build_pass, audits))
+    request = participation.PassesRequest(passes)
+    reply = await cluster.call_gateway(name, participation.SUBMIT_PASSES, request)
+    assert entries.RecordPasses(tuple(item.audit_pass for item in passes)) in commands
+    assert reply.position.log_index > duties.position.log_index
+    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 0
+
+
+@simulate_gateways
+async def test_lagging_gateway_answers_nothing_older_than_its_replica_has(cluster, name):
+    await cluster.poll_gateway(name, 0)
+    cluster.gateways.network.delay_ms = (100, 100)
+    await cluster.enroll_participant(7)
+    await wait_until(lambda: 7 in cluster.nodes[name].state.participants)
+    log_index = cluster.nodes[name].state.log_index
+    assert cluster.get_gateway(name)[0].mirror.state.log_index < log_index
+    assert (await cluster.poll_gateway(name, 0)).position.log_index >= log_index
+
+
+@simulate_gateways
+async def test_min_log_index_beyond_the_replica_is_refused(cluster, name):
+    future_index = cluster.state.log_index + 1_000
+    poll = replace(cluster.build_poll(0), min_log_index=future_index)
+    requests = (
+        (participation.POLL_DUTIES, poll),
+        (reads.GET_STATUS, Read(min_log_index=future_index)),
+        (reads.GET_CERTIFICATE, reads.CertificateRead(min_log_index=future_index)),
+    )
+    for endpoint, request in requests:
+        with pytest.raises(UnavailableError, match="is behind min_log_index"):
+            await cluster.call_gateway(name, endpoint, request)
+    with pytest.raises(NotFoundError, match="not final"):
+        await cluster.call_gateway(name, reads.GET_CERTIFICATE, reads.CertificateRead())
+
+
+@simulate_gateways
+async def test_replica_without_a_quorum_ends_its_gateways_polls(cluster, name):
+    version = (await cluster.poll_gateway(name, 0)).version
+    poll = asyncio.create_task(cluster.poll_gateway(name, 0, version, wait_ms=30_000))
+    await asyncio.sleep(0.1)
+    cluster.isolate_nodes([name])
+    with pytest.raises(UnavailableError, match="is not serving"):
+        await asyncio.wait_for(poll, 2)
+    with pytest.raises(UnavailableError, match="is not serving"):
+        await cluster.poll_gateway(name, 0)
+
+
+@simulate_gateways
+async def test_gateway_refuses_what_the_fork_guard_refuses(cluster, name):
+    cluster.nodes[name]._cluster.forks.explain_refusal = lambda _: "a fork"
+    with pytest.raises(UnavailableError, match="a fork"):
+        await cluster.poll_gateway(name, 0)
+    await asyncio.sleep(0.5)
+    with pytest.raises(UnavailableError, match="a fork"):
+        request = participation.PassesRequest(())
+        await cluster.call_gateway(name, participation.SUBMIT_PASSES, request)
+
+
+@simulate_gateways
+async def test_gateway_of_a_paused_replica_answers_no_parked_poll(cluster, name):
+    version = (await cluster.poll_gateway(name, 0)).version
+    poll = asyncio.create_task(cluster.poll_gateway(name, 0, version, wait_ms=1_000))
+    await asyncio.sleep(0.1)
+    cluster.processes[name].pause()
+    await asyncio.sleep(3)
+    assert not poll.done()
+    cluster.processes[name].resume()
+    await asyncio.wait([poll])
+    poll.exception()
+
+
+@simulate_gateways
+async def test_equal_reads_share_a_call(cluster, name):
+    cluster.call_counts.clear()
+    requests = [Read(min_log_index=index % 5) for index in range(500)]
+    calls = (cluster.call_gateway(name, reads.GET_STATUS, request) for request in requests)
+    assert {status.node_name for status in await asyncio.gather(*calls)} == {name}
+    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 1
+
+
+@simulate_gateways
+async def test_new_leader_learns_who_polls_a_gateway(cluster, name):
+    version = (await cluster.poll_gateway(name, AUDITOR)).version
+    poll = asyncio.create_task(cluster.poll_gateway(name, AUDITOR, version, wait_ms=30_000))
+    await asyncio.sleep(0.1)
+    cluster.kill_process(cluster.get_leader_name())
+    leader = cluster.nodes[await wait_until(cluster.get_leader_name)]._leader
+
+    def list_live_indexes():
+        presences = leader._planner._presence_expiry_ms if leader._planner else ()
+        return [presence.participant_index for presence in presences]
+
+    await wait_until(lambda: AUDITOR in list_live_indexes(), 200)
+    poll.cancel()
+
+
+@simulate_gateways
+async def test_gateway_with_a_wrong_state_starts_again(cluster, name):
+    state = cluster.get_gateway(name)[0].mirror.state
+    state.next_contribution_id += 1
+    await cluster.enroll_participant(7)
+    await wait_until(lambda: cluster.errors)
+    assert cluster.errors.pop().subgroup(CorruptMemoryError)
+    await asyncio.sleep(0.5)
+    await cluster.wait_for_mirrors()
+    assert cluster.get_gateway(name)[0].mirror.state.next_contribution_id == 0
