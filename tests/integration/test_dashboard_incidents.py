@@ -1,6 +1,7 @@
 """What the dashboard says after a pardon, a withdrawal and a rollback under a table in use."""
 
 import asyncio
+import re
 import shutil
 
 import pytest
@@ -156,13 +157,69 @@ async def check_time_of_a_restored_view(page, url, test_run):
     await page.goto(f"{url}/#/disputes")
     await expect(get_section(page, "Open disputes")).to_be_visible()
     await page.clock.set_fixed_time("2030-01-01T02:22:22")
-    for _ in range(2):
-        await page.wait_for_event("request", lambda request: "/v1/status" in request.url)
+    await wait_for_refreshes(page)
     await page.route("**/v1/**", lambda route: route.abort())
     await expect(page.get_by_role("alert")).to_contain_text("2:22:22")
     await page.go_back()
     await expect(get_section(page, "Contributions")).to_be_visible()
     await expect(page.get_by_role("alert")).to_contain_text("1:11:11")
+
+
+async def wait_for_refreshes(page):
+    for _ in range(2):
+        await page.wait_for_event("request", lambda request: "/v1/status" in request.url)
+
+
+async def check_reload_keeps_the_scroll_position(page, url):
+    await page.set_viewport_size({"width": 1280, "height": 300})
+    await page.goto(f"{url}/#/rounds/")
+    await expect(get_rows(page, "Rounds")).to_have_count(ROUND_COUNT)
+    await expect(page).to_have_title(re.compile("^Rounds · "))
+    await page.evaluate("scrollTo(0, 200)")
+    await page.reload()
+    await wait_for_refreshes(page)
+    assert await page.evaluate("scrollY") == 200
+    await page.evaluate("location.hash = '#/rounds/2'")
+    await expect(page).to_have_title(re.compile("^Round 2 · "))
+    await page.reload()
+    await page.go_back()
+    await wait_for_refreshes(page)
+    assert await page.evaluate("scrollY") == 200
+
+
+async def check_table_updates_after_a_click_and_back(page, url):
+    await page.set_viewport_size({"width": 1280, "height": 720})
+    await page.goto(f"{url}/#/rounds")
+    await get_rows(page, "Rounds").first.get_by_role("link").click()
+    await expect(get_section(page, "Summary")).to_be_visible()
+    await page.mouse.move(0, 0)
+    await page.go_back()
+    await edit_replies(page, "**/v1/status*", lambda reply: reply.update(final_round=3))
+    await expect(get_rows(page, "Rounds")).to_have_count(3)
+    await page.unroute_all(behavior="ignoreErrors")
+
+
+async def check_navigation(page, url, test_run):
+    await check_reload_keeps_the_scroll_position(page, url)
+    await check_table_updates_after_a_click_and_back(page, url)
+
+
+async def check_explanations(page, url, test_run):
+    def add_reexecution(reply):
+        reply["convictions"][0]["offence"] = "false_header"
+        reply["rollbacks"][0].update(first_round=2, abandoned=[{"round_number": 2}])
+        reply["taints"] = []
+
+    await issue_orders(test_run.owner, [Withdraw(1, None, "x" * 200, None, None)])
+    await edit_replies(page, "**/v1/incidents*", add_reexecution)
+    await page.goto(f"{url}/#/disputes")
+    await expect(get_section(page, "Convictions")).to_contain_text("referee re-executed the slot")
+    link = get_rows(page, "Latest rollbacks").last.get_by_role("link", name="2", exact=True)
+    await expect(link).to_have_attribute("href", "#/rounds/2")
+    assert await get_section(page, "Withdrawn").evaluate("e => e.scrollWidth <= e.clientWidth")
+    await page.goto(f"{url}/#/participants/{EQUIVOCATOR}")
+    await expect(get_section(page, "Summary")).to_contain_text("from round 2 until its conviction")
+    await page.unroute_all(behavior="ignoreErrors")
 
 
 async def browse_run(path, check_pages):
@@ -193,6 +250,8 @@ async def browse_run(path, check_pages):
         check_missing_pages,
         check_earlier_rounds,
         check_table_in_use,
+        check_navigation,
+        check_explanations,
     ],
 )
 def test_dashboard_is_true_after_incidents(tmp_path, check_pages):

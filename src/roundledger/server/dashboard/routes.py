@@ -1,12 +1,16 @@
 """Serves the dashboard's static files. They read everything else from the public API."""
 
+from collections.abc import Mapping
 from functools import partial
 from importlib.resources import files
 from pathlib import PurePath
 
+import msgspec
+
 from roundledger.network.http_pages import Page
 from roundledger.network.http_server import HttpServer
 from roundledger.network.http_stream import format_headers
+from roundledger.protocol.rpc import NodeRole
 
 CONTENT_TYPES = {
     ".html": "text/html",
@@ -28,7 +32,15 @@ RESPONSE_HEADERS = {
 }
 
 
-def add_dashboard_routes(server: HttpServer) -> None:
+def _build_replica_page(node_urls: Mapping[str, str]) -> Page:
+    """`/v1/run` has the same URLs, but a replica without a majority does not answer it."""
+    urls = {name: node_urls[name] for name in NodeRole.REPLICA.select_names(node_urls)}
+    headers = RESPONSE_HEADERS | {"Content-Type": "application/json"}
+    return Page(msgspec.json.encode(urls), format_headers(headers))
+
+
+def add_dashboard_routes(server: HttpServer, node_urls: Mapping[str, str] | None = None) -> None:
+    server.add_page("/dashboard/replicas.json", partial(_build_replica_page, node_urls or {}))
     for file in files(__package__).joinpath("static").iterdir():
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
             path = "/" if file.name == "index.html" else f"/dashboard/{file.name}"

@@ -18,6 +18,12 @@ export async function fetchJson(path, parameters = {}) {
   return body;
 }
 
+export async function fetchReplicaUrls() {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch("dashboard/replicas.json", { signal });
+  return response.ok ? response.json() : null;
+}
+
 /** Return a `fetchJson` pinned to the epoch of `position`, so that a page never mixes lineages. */
 export function createPinnedReader(position) {
   return (path, parameters) =>

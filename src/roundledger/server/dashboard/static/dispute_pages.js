@@ -13,6 +13,7 @@ import {
   createNote,
   createPager,
   createParticipantLink,
+  createProse,
   createRoundLink,
   createSection,
   createTable,
@@ -61,9 +62,20 @@ function describeRollback(logIndex, incidents, policy) {
   const rollback = incidents.rollbacks.find((item) => item.log_index === logIndex);
   if (!rollback) return "none";
   const ranges = findRollbackRanges(rollback, incidents, policy).map(({ first, last, effect }) =>
-    first === last ? `round ${first} ${effect}` : `rounds ${first} to ${last} ${effect}`,
+    first === last
+      ? ["round ", createRoundLink(first), ` ${effect}`]
+      : ["rounds ", createRoundLink(first), " to ", createRoundLink(last), ` ${effect}`],
   );
-  return `epoch ${rollback.epoch}: ${ranges.join(", ") || "no committed round changed"}`;
+  const effects = ranges.length > 0 ? joinContents(ranges, ", ") : "no committed round changed";
+  return [`epoch ${rollback.epoch}: `, effects];
+}
+
+const joinContents = (items, separator) => items.map((item, index) => [index > 0 && separator, item]);
+
+/** Only a fraud proof names an operation. */
+function describeOperation({ offence, operation_name: name }) {
+  if (name || ["equivocation", "related_run"].includes(offence)) return createCode(name);
+  return createNote("none: the referee re-executed the slot");
 }
 
 /** List the newest conviction first. */
@@ -73,7 +85,7 @@ export function createConvictionTable(incidents, policy, offset = 0, maxCount = 
     Participant: (conviction) => createParticipantLink(conviction.participant_index),
     Offence: createOffenceLink,
     Round: (item) => (isOfRelatedRun(item) ? NO_VALUE : createRoundLink(item.slot.round_number)),
-    Operation: (conviction) => createCode(conviction.operation_name),
+    Operation: describeOperation,
     Rollback: (conviction) => describeRollback(conviction.log_index, incidents, policy),
     "Log index": (conviction) => formatCount(conviction.log_index),
   });
@@ -103,7 +115,7 @@ export function createWithdrawalSection(withdrawals) {
     createElement("div", { class: "reason convicted" }, warning),
     createTable(withdrawals, "", {
       Rounds: ({ first_round: first, last_round: last }) => `${first} ${last ? `to ${last}` : "on"}`,
-      Reason: (notice) => notice.reason,
+      Reason: (notice) => createProse(notice.reason),
       "Use instead": ({ recommended_round: number, successor_run_id: runId }) =>
         number ? createRoundLink(number) : runId && `run ${runId}`,
     }),
@@ -126,7 +138,7 @@ export function createAncestorSection(incidents) {
     "Earlier runs",
     {},
     createElement("div", { class: "reason convicted" }, warning),
-    createTable(notices, "", { Run: ({ runId }) => createCode(runId), Notice: ({ text }) => text }),
+    createTable(notices, "", { Run: ({ runId }) => createCode(runId), Notice: ({ text }) => createProse(text) }),
   );
 }
 
@@ -258,7 +270,7 @@ export async function renderEvidence({ read, manifest, number }) {
   );
   return [
     createElement("h1", {}, `Evidence at log index ${formatCount(number)}`),
-    createVerdictSection(evidence, rollbackTexts.join("; then ")),
+    createVerdictSection(evidence, joinContents(rollbackTexts, "; then ")),
     createOffenderSection(evidence, number, incidents, manifest.policy),
     evidence.false_operations.map((operation) => createOperationSection(operation, exchangeCount)),
     createSection(

@@ -45,6 +45,7 @@ export const createLink = (path, ...label) => createElement("a", { href: `#/${pa
 export const createRoundLink = (number) => createLink(`rounds/${number}`, number);
 export const createParticipantLink = (index) => createLink(`participants/${index}`, index);
 export const createNote = (...content) => createElement("span", { class: "muted" }, content);
+export const createProse = (text) => createElement("div", { class: "prose" }, text);
 export const createInlineList = (...items) => createElement("span", { class: "inline" }, items);
 export const createCode = (text) => (text ? createElement("code", {}, text) : NO_VALUE);
 

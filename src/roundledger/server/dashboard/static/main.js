@@ -1,17 +1,17 @@
 // Routes `#/SECTION[/NUMBER][?offset=N or ?last_round=N]` to a page, and keeps that page up to date.
 
-import { RequestError, createPinnedReader, fetchJson } from "./api.js";
+import { RequestError, createPinnedReader, fetchJson, fetchReplicaUrls } from "./api.js";
 import { renderDisputes, renderEvidence } from "./dispute_pages.js";
 import { createBadge, createElement, formatCount } from "./elements.js";
 import { createNodeSection, createWarningSection } from "./health_sections.js";
 import { renderOverview } from "./overview_page.js";
 import { renderParticipant, renderParticipants } from "./participant_pages.js";
 import { renderRound, renderRounds } from "./round_pages.js";
-import { restoreView, saveView, updateChildren, updateMain } from "./updates.js";
+import { restoreView, saveScrollTop, saveView, updateChildren, updateMain } from "./updates.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const RUN_REFRESH_INTERVAL_MS = 60_000;
-const ROUTE_PATTERN = /^#\/([a-z]*)(?:\/(\d{1,15}))?(?:\?(offset|last_round)=(\d{1,15}))?$/;
+const ROUTE_PATTERN = /^#\/([a-z]*)(?:\/(\d{1,15}))?\/?(?:\?(offset|last_round)=(\d{1,15}))?$/;
 // By section: the page without a number, and the page with one.
 const RENDERERS = new Map([
   ["", [renderOverview]],
@@ -19,9 +19,16 @@ const RENDERERS = new Map([
   ["participants", [renderParticipants, renderParticipant]],
   ["disputes", [renderDisputes, renderEvidence]],
 ]);
+const TITLES = new Map([
+  ["", ["Overview"]],
+  ["rounds", ["Rounds", "Round #"]],
+  ["participants", ["Participants", "Participant #"]],
+  ["disputes", ["Disputes", "Evidence #"]],
+]);
 
 const main = document.querySelector("main");
 let run = null;
+let replicaUrls = null;
 let nodeName = null;
 // When the content of the current view was read. Null while the view is empty.
 let readTime = null;
@@ -43,6 +50,7 @@ function parseRoute() {
 
 async function loadPage() {
   const { render, section, ...parameters } = parseRoute();
+  replicaUrls ??= await fetchReplicaUrls();
   const status = await fetchJson("status");
   if (!status.is_serving) {
     // Its ledger may be out of date, so only the nodes are shown.
@@ -57,11 +65,11 @@ async function loadPage() {
   const manifest = run.manifest.body;
   const read = createPinnedReader(status.position);
   const content = await render({ read, status, manifest, ...parameters });
-  return { section, status, manifest, content };
+  return { section, number: parameters.number, status, manifest, content };
 }
 
 function createReplicaLinks() {
-  const links = Object.entries(run?.node_urls ?? {})
+  const links = Object.entries(run?.node_urls ?? replicaUrls ?? {})
     .filter(([name, url]) => name.startsWith("replica") && url.startsWith("http"))
     .filter(([name]) => name !== nodeName)
     .map(([, url]) => [" ", createElement("a", { href: `${url}/${location.hash}` }, url)]);
@@ -92,7 +100,7 @@ function showMissingPage(error) {
   showError(error.message);
 }
 
-function showPage({ section, status, manifest, content, errorText = "" }) {
+function showPage({ section, number, status, manifest, content, errorText = "" }) {
   [readTime, nodeName] = [new Date(), status.node_name];
   showError(errorText && [`${errorText}.`, createReplicaLinks()]);
   main.classList.remove("stale");
@@ -101,7 +109,8 @@ function showPage({ section, status, manifest, content, errorText = "" }) {
     link.setAttribute("aria-current", link.hash === `#/${section}`);
   }
   if (manifest) {
-    document.title = `${manifest.name} · roundledger`;
+    const title = TITLES.get(section)[Number.isNaN(number) ? 0 : 1].replace("#", number);
+    document.title = `${title} · ${manifest.name} · roundledger`;
     document.querySelector("#run-name").textContent = manifest.name;
   }
   const { epoch, log_index: logIndex } = status.position;
@@ -141,6 +150,7 @@ document.querySelector("#search").addEventListener("submit", (event) => {
   location.hash = `#/${section.value}/${number.valueAsNumber}`;
 });
 window.addEventListener("popstate", openView);
+window.addEventListener("pagehide", () => saveScrollTop(viewId));
 document.addEventListener("visibilitychange", refreshPage);
 history.scrollRestoration = "manual";
 openView();

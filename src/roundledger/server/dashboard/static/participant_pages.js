@@ -40,6 +40,24 @@ function formatLastSeen({ absenceMs }) {
   return absenceMs === 0 ? "now" : `${formatDuration(absenceMs)} ago`;
 }
 
+/** The tables list only the current lineage, which that work has left. */
+function describeStruckWork(offences, rollbacks) {
+  const notes = rollbacks
+    .filter((rollback) => offences.some((item) => item.log_index === rollback.log_index))
+    .map(({ first_round: number, log_index: index }) =>
+      createElement(
+        "div",
+        {},
+        "Its work from round ",
+        createRoundLink(number),
+        " until its ",
+        createLink(`disputes/${index}`, "conviction"),
+        " was struck, and is not listed below.",
+      ),
+    );
+  return notes.length > 0 && { "Struck work": notes };
+}
+
 export async function renderParticipants({ read, offset }) {
   const page = await read("participants", { offset, max_count: PAGE_SIZE });
   checkOffset(offset, page.total_count, "participants");
@@ -62,7 +80,7 @@ export async function renderParticipants({ read, offset }) {
 export async function renderParticipant({ read, status, lastRound, number }) {
   const path = `participants/${number}`;
   const pageEnd = Math.max(1, lastRound ?? getLastOpenedRound(status));
-  const [participant, page, { advisories, convictions }] = await Promise.all([
+  const [participant, page, { advisories, convictions, rollbacks }] = await Promise.all([
     read(path),
     read(`${path}/slots`, { last_round: pageEnd, skips_idle_rounds: 1 }),
     fetchIncidents(read),
@@ -98,6 +116,7 @@ export async function renderParticipant({ read, status, lastRound, number }) {
         "Latest round of its work": page.active_round ? createRoundLink(page.active_round) : NO_VALUE,
         "Credited rounds": formatCount(participant.credited_round_count),
         Conviction: offences.length > 0 ? createInlineList(offences.map(createOffenceLink)) : NO_VALUE,
+        ...describeStruckWork(offences, rollbacks),
         "Enrolled at log index": formatCount(participant.enroll_index),
         "Public key": createCode(participant.public_key),
       }),

@@ -4,11 +4,13 @@ const MAX_SAVED_VIEW_COUNT = 20;
 const HOLDABLE_SELECTOR = "tbody, .graph";
 // By the id in `history.state`.
 const savedViews = new Map();
+// Where to scroll once the current view has content. A reload keeps only that of a view.
+let pendingScrollTop = null;
 
 function isInUse(element) {
   const selection = getSelection();
   const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
-  return isSelected || element.matches(":hover, :focus-within");
+  return isSelected || element.matches(":hover, :has(:focus-visible)");
 }
 
 /** Identify each child by its key or label, or else by its position among those of its type. */
@@ -65,10 +67,26 @@ export function updateMain(main, next, lineage) {
   const top = anchor?.getBoundingClientRect().top;
   updateChildren(main, next);
   if (anchor?.isConnected) scrollBy(0, anchor.getBoundingClientRect().top - top);
+  if (pendingScrollTop !== null) scrollTo(0, pendingScrollTop);
+  pendingScrollTop = null;
+}
+
+/** A browser that blocks site data throws at any access to the storage. */
+function accessStorage(access) {
+  try {
+    return access(sessionStorage);
+  } catch {
+    return null;
+  }
+}
+
+export function saveScrollTop(viewId) {
+  accessStorage((storage) => storage.setItem(viewId, pendingScrollTop ?? scrollY));
 }
 
 export function saveView(viewId, main, readTime) {
   const { anchorNode, anchorOffset, focusNode, focusOffset } = getSelection();
+  saveScrollTop(viewId);
   savedViews.delete(viewId);
   savedViews.set(viewId, {
     nodes: [...main.childNodes],
@@ -87,5 +105,7 @@ export function restoreView(viewId, main) {
   view?.focused?.focus({ preventScroll: true });
   if (view?.selection) getSelection().setBaseAndExtent(...view.selection);
   scrollTo(0, view?.scrollTop ?? 0);
+  const storedTop = main.hasChildNodes() ? null : accessStorage((storage) => storage.getItem(viewId));
+  pendingScrollTop = storedTop === null ? null : Number(storedTop);
   return view?.readTime ?? null;
 }
