@@ -74,9 +74,14 @@ def load_device_programs(recipe: Recipe, devices: str, core_count: int = 1) -> l
         for item in devices.lower().split(",")
         for name in program_class.list_devices(item.strip(), core_count)
     ]
-    if repeated := [name for name in names if not _is_cpu(name) and names.count(name) > 1]:
-        raise ConfigurationError(f"device={devices!r} names {repeated[0]} twice")
+    refuse_repeated_gpus(names)
     return [load_program(recipe, name) for name in names]
+
+
+def refuse_repeated_gpus(devices: list[str]) -> None:
+    gpus = [device.partition("/")[0] for device in devices if not _is_cpu(device)]
+    if repeated := [name for name in gpus if gpus.count(name) > 1]:
+        raise ConfigurationError(f"the list of devices has {repeated[0]} twice")
 
 
 def _is_cpu(device: str) -> bool:

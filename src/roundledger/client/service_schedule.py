@@ -10,7 +10,7 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 
 MINUTES_PER_DAY = 24 * 60
 _FILE_NAME, _FILE_KIND = "service.schedule", "service-schedule"
-_TIME = r"\s*([01]?[0-9]|2[0-3]|24(?!:[0-9]?[1-9]))(?::([0-5][0-9]))?\s*"
+_TIME = r"\s*([01]?[0-9]|2[0-3]|24(?!:0?[1-9]))(?::([0-5][0-9]))?\s*"
 
 
 class Schedule(Message, frozen=True):

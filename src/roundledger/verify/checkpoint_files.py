@@ -126,11 +126,11 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
     parameters = np.empty(recipe.parameter_count, np.float32)
     for index, stripe in enumerate(loaded.weights.get_stripes()):
         values = parameters[recipe.stripe_bounds[index] : recipe.stripe_bounds[index + 1]]
-        values[:] = _convert_to_float(stripe)
+        values[:] = convert_to_float(stripe)
         if not np.array_equal(values * _WEIGHT_SCALE, stripe):
             raise ConfigurationError(f"stripe {index} has weights that float32 cannot hold exactly")
     metadata = _build_metadata(loaded)
-    tensors = split_tensors(_get_tensor_shapes(recipe), parameters)
+    tensors = split_tensors(get_tensor_shapes(recipe), parameters)
     header = {METADATA_KEY: b16encode(encode(metadata)).decode()}
     if recipe.files:
         header["format"] = "pt"  # Transformers 4 refuses metadata without it.
@@ -231,7 +231,7 @@ def _read_provenance(metadata: CheckpointMetadata) -> _Provenance:
     return _Provenance(source=source)
 
 
-def _get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:
+def get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:
     """Only a version 1 manifest needs its program for this."""
     shapes = {tensor.name: tensor.shape for tensor in recipe.tensors}
     if shapes and sum(map(math.prod, shapes.values())) != recipe.parameter_count:
@@ -240,7 +240,7 @@ def _get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:
 
 
 def _read_weights(file: Any, recipe: Recipe) -> Weights:
-    names, shapes = file.keys(), _get_tensor_shapes(recipe)
+    names, shapes = file.keys(), get_tensor_shapes(recipe)
     slices = {name: file.get_slice(name) for name in names}
     layout = {name: (item.get_dtype(), tuple(item.get_shape())) for name, item in slices.items()}
     if layout != {name: ("F32", shape) for name, shape in shapes.items()}:
@@ -250,10 +250,10 @@ def _read_weights(file: Any, recipe: Recipe) -> Weights:
         tensor = file.get_tensor(name)
         with np.errstate(invalid="ignore", over="ignore"):
             target[...] = tensor * _WEIGHT_SCALE
-        if not np.array_equal(_convert_to_float(target).view(np.int32), tensor.view(np.int32)):
+        if not np.array_equal(convert_to_float(target).view(np.int32), tensor.view(np.int32)):
             raise VerificationError(f"tensor {name!r} has a value that is not a Q16 number")
     return Weights.from_stripes(np.split(parameters, recipe.stripe_bounds[1:-1]))
 
 
-def _convert_to_float(weights: Int32Array) -> NDArray[np.float32]:
+def convert_to_float(weights: Int32Array) -> NDArray[np.float32]:
     return weights.astype(np.float32) / _WEIGHT_SCALE

@@ -1,6 +1,7 @@
 """The Markdown model card that accompanies a fetched checkpoint."""
 
 import json
+import re
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -8,12 +9,14 @@ from roundledger.protocol.certificates import AncestorStatus, Finalization
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
 from roundledger.protocol.orders import Withdraw
-from roundledger.protocol.recipe import LICENSE_NAME
+from roundledger.protocol.recipe import LICENSE_NAME, Recipe
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
 
 NON_FINAL_WARNING = "Not final: it has no certificate, and an audit can still roll it back."
+_END_LINE = "*The run's model card ends here. `roundledger verify` checks nothing below this line.*"
+_HUB_NAME = re.compile(r"[A-Za-z0-9][\w.-]*/[A-Za-z0-9][\w.-]*", re.ASCII)
 _VERIFY_COMMAND = "roundledger verify . --owner-key KEY"
 # In the cards of releases up to 0.3.0.
 _FILE_VERIFY_COMMAND = f"roundledger verify {WEIGHTS_NAME} --owner-key KEY"
@@ -193,7 +196,7 @@ def _describe_trust(loaded: LoadedCheckpoint, notices: Sequence[str]) -> list[st
 
 def is_model_card(text: str, loaded: LoadedCheckpoint) -> bool:
     """Return whether `fetch` of any release, on any Python, wrote `text` for `loaded`."""
-    cards = [format_model_card(loaded)]
+    cards = [_format_body(loaded)]
     attestation = loaded.get_certificate().attestation
     if attestation and (loss := attestation.body.loss):
         description = describe_loss(loss, attestation.body.best_loss)
@@ -204,6 +207,9 @@ def is_model_card(text: str, loaded: LoadedCheckpoint) -> bool:
                 cards[0].replace(f"- Held-out loss: {description}", f"- Held-out loss: {released}")
             )
     cards += [card.replace(_VERIFY_COMMAND, _FILE_VERIFY_COMMAND) for card in cards]
+    # Line breaks and indentation have a meaning in YAML. Cards up to release 0.3.0 have none.
+    metadata = _format_hub_metadata(loaded.run.manifest.recipe)
+    text = text.replace("\r\n", "\n").removeprefix(metadata).rstrip().removesuffix(_END_LINE)
     return _split_escaped(text) in map(_split_escaped, cards)
 
 
@@ -215,8 +221,36 @@ def _split_escaped(text: str) -> list[str]:
     ]
 
 
+def split_additions(text: str) -> tuple[str, str]:
+    """Return the card as `fetch` wrote it, and the text that a publisher has appended."""
+    # A run's name can have the same words, but never at the start of a line.
+    card, end_line, additions = text.partition(f"\n{_END_LINE}")
+    return card + end_line, additions
+
+
+def _format_hub_metadata(recipe: Recipe) -> str:
+    """Return the YAML header that the Hugging Face Hub reads, for a model of Transformers."""
+    if not (names := [file.name for file in recipe.files]):
+        return ""
+    lines = ["library_name: transformers", "pipeline_tag: text-generation", "tags: [roundledger]"]
+    if _HUB_NAME.fullmatch(recipe.base_model):
+        lines.append(f"base_model: {recipe.base_model}")
+    if LICENSE_NAME in names:
+        lines += [
+            "license: other",
+            "license_name: see-license-file",
+            f"license_link: {LICENSE_NAME}",
+        ]
+    return "\n".join(["---", *lines, "---", ""])
+
+
 def format_model_card(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
     """`notices` describes the advisories of a round that has no certificate to hold them."""
+    body, metadata = _format_body(loaded, notices), _format_hub_metadata(loaded.run.manifest.recipe)
+    return f"{metadata}\n{body}\n{_END_LINE}\n" if metadata else body
+
+
+def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
     manifest = loaded.run.manifest
     recipe = manifest.recipe
     facts = {

@@ -8,12 +8,15 @@ from argparse import Namespace
 
 import pytest
 import torch
+from huggingface_hub import ModelCard
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 from transformers import LlamaForCausalLM
 
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
+from roundledger.verify.bfloat16_weights import BFLOAT16_NAME
+from roundledger.verify.checkpoint_directory import read_model_file, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import load_checkpoint
 from tests.integration.llama.test_creation import get_creation_error
 from tests.support.commands import run_failing, run_json, start_cluster
@@ -151,3 +154,52 @@ def test_a_hand_over_finds_an_excluded_document_in_other_tokens(finished_run, tm
         assert "excluded data" in get_creation_error("hand-over", run_path, tmp_path / "next")
         (tmp_path / "text.txt").write_text(other_text)
         run_json("hand-over", run_path, tmp_path / "next")
+
+
+@pytest.fixture
+def published(finished_run, tmp_path):
+    """A directory as `fetch --bfloat16` writes it, and the arguments that verify it."""
+    path, _, owner_key = finished_run
+    loaded = load_checkpoint(path / "checkpoint", owner_key)
+    files = [
+        read_model_file(path / "checkpoint", item) for item in loaded.run.manifest.recipe.files
+    ]
+    write_checkpoint_directory(tmp_path / "published", loaded, files, adds_bfloat16=True)
+    return tmp_path / "published", ("verify", tmp_path / "published", "--owner-key", owner_key)
+
+
+def test_bfloat16_variant_is_what_pytorch_rounds_to_and_is_verified(published):
+    path, arguments = published
+    rounded = LlamaForCausalLM.from_pretrained(
+        path, variant="bf16", dtype=torch.float32
+    ).state_dict()
+    for name, tensor in LlamaForCausalLM.from_pretrained(path).state_dict().items():
+        assert torch.equal(rounded[name], tensor.bfloat16().float())
+    assert "companion_files" in run_json(*arguments)["checks_run"]
+    data = (path / BFLOAT16_NAME).read_bytes()
+    swapped = re.sub(
+        b"([kv])_proj", lambda match: b"v_proj" if match[1] == b"k" else b"k_proj", data
+    )
+    for damaged in (data[:-2], data + b"\0", data[:-2] + bytes([data[-2] ^ 1, data[-1]]), swapped):
+        (path / BFLOAT16_NAME).write_bytes(damaged)
+        assert "rounded to bfloat16" in run_failing(*arguments)
+
+
+def test_card_has_verified_hub_metadata_and_may_be_continued(published):
+    path, arguments = published
+    card_path = path / "README.md"
+    card = card_path.read_text()
+    assert ModelCard.load(card_path).data.library_name == "transformers"
+    body = card[card.index("# Checkpoint") : card.index("\n*The run's model card ends")]
+    for text in (card + "\n## Results\n\n61%\n", card.replace("\n", "\r\n"), body):
+        card_path.write_bytes(text.encode())
+        (path / "eval_results.json").write_text("{}")
+        assert "companion_files" in run_json(*arguments)["checks_run"]
+    for text in (
+        card.replace("tags:", "base_model: a/b\ntags:"),
+        card.replace("\ntags:", " tags:"),
+        card.replace("## Trust", "## Results"),
+        body + "\n## Results\n",
+    ):
+        card_path.write_text(text)
+        assert "is not the model card" in run_failing(*arguments)
