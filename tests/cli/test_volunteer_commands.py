@@ -42,7 +42,8 @@ def create_invite(run_path):
 def read_until(child, *texts):
     remaining = set(texts)
     while remaining:
-        assert (line := child.stdout.readline().decode()), remaining
+        line = child.stdout.readline().decode()
+        assert line, remaining
         remaining = {text for text in remaining if not all(x in line for x in text.split("*"))}
 
 

@@ -27,8 +27,6 @@ def check_machine(
     as_json: JsonOption = False,
 ) -> None:
     """Check whether this machine can contribute to a run, and how fast. It needs no invite."""
-    import asyncio
-
     from roundledger.client.examination import describe_work, examine_machine
     from roundledger.client.machine import Machine
     from roundledger.client.reader import Reader
@@ -45,7 +43,7 @@ def check_machine(
     )
     machine = Machine(options.build_limits(), options.device)
     run, work = query_run(url, owner_key, fetch_work)
-    report = asyncio.run(examine_machine(run, work, machine, print_progress))
+    report = examine_machine(run, work, machine, print_progress)
     print_report(report, *_format_report(report), as_json=as_json)
     if not report.can_contribute:
         raise typer.Exit(ExitStatus.FAILURE)

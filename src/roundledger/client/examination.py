@@ -39,21 +39,21 @@ async def describe_work(reader: Reader, run: Run) -> MachineReport:
     )
 
 
-async def examine_machine(
+def examine_machine(
     run: Run, work: MachineReport, machine: Machine, on_progress: Callable[[str], None]
 ) -> MachineReport:
     """Complete `work`, the result of `describe_work`, by the checks of `join` and a measurement."""
     digests = run.manifest.program_digest, run.manifest.extensions.self_test_digests
     speeds: list[DeviceSpeed] = []
     try:
-        plan = await machine.load_plan(run)
+        plan = asyncio.run(machine.load_plan(run))
         for warning in plan.warnings:
             on_progress(warning)
         for program in plan.programs:
             on_progress(f"{program.device}: running the self-test")
-            await asyncio.to_thread(verify_installed_program, program, *digests)
+            verify_installed_program(program, *digests)
             on_progress(f"{program.device}: measuring the speed")
-            speed = await asyncio.to_thread(measure_speed, program)
+            speed = measure_speed(program)
             speeds.append(speed.apply_duty_cycle(machine.compute_duty_cycle(program, 1)))
     except (ConfigurationError, VerificationError, ExecutionFailedError) as error:
         return replace(work, problem=str(error), devices=tuple(speeds))
