@@ -119,6 +119,14 @@ def jit_inline(function: Callable[P, R]) -> Kernel[P, R]:
     return Kernel(function, forceinline=True, _nrt=False)
 
 
+def has_cpu_feature(name: str) -> bool:
+    """Return whether kernels are compiled for a processor with that LLVM feature."""
+    import numba.core.registry
+
+    features = numba.core.registry.cpu_target.target_context.codegen().magic_tuple()[2]
+    return f"+{name}" in features.split(",")
+
+
 def define_intrinsic(return_type: str) -> Callable[[Callable[..., Any]], Intrinsic]:
     """`return_type` is the name of a Numba type."""
     return lambda emit: Intrinsic(return_type, emit)

@@ -29,11 +29,6 @@ GROUP_SIZE = 64
 get_step_scales = cache(tabulate_step_scales)
 
 
-@cache
-def _get_squared_scales() -> FloatArray:
-    return get_step_scales() * get_step_scales()
-
-
 def measure_leverages(
     recipe: Recipe,
     state: StripeState,
@@ -61,9 +56,7 @@ def measure_leverages(
     ):
         from roundledger.training.codecs.vector_kernels import process_chunks
 
-        process_chunks(
-            arrays, chunk_count, totals, 1, (second_moments, _get_squared_scales(), rows)
-        )
+        process_chunks(arrays, chunk_count, totals, 1, (second_moments, rows))
         start = chunk_count * CHUNK_PARAMETERS
         arrays = [array[codec.get_encoded_bytes(start) :] for array in arrays]
         totals, second_moments = totals[start:], second_moments[start:]

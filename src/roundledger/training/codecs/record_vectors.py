@@ -1,18 +1,18 @@
 """Decodes one top_k record of 57 one-bit entries as a vector of 64 lanes, in portable LLVM IR.
 
-Importing this module imports Numba. Records are named by their addresses, so that a kernel takes a
-batch of payloads without copying them into one array.
+Importing this module imports llvmlite. Records are named by their addresses, so that a kernel takes
+a batch of payloads without copying them into one array.
 """
 
 from collections.abc import Callable, Iterable
 from typing import Any
 
 from llvmlite import ir  # type: ignore[import-untyped]
-from numba import types
-from numba.core import cgutils
-from numba.extending import intrinsic
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.training.codecs.base import SCALE_BYTES
+from roundledger.training.jit import Intrinsic, has_cpu_feature
+from roundledger.training.optimizer import EPSILON
 
 CAPACITY, LOW_BITS, FIELD_BITS = 57, 6, 7
 RECORD_BYTES, FIELDS_OFFSET = 67, 17
@@ -20,10 +20,6 @@ LANE_COUNT = 64
 
 _INT8, _INT16, _INT32, _INT64 = map(ir.IntType, (8, 16, 32, 64))
 _FLOAT = ir.FloatType()
-# Numba does not annotate these as they are called.
-_cgutils: Any = cgutils
-_types: Any = types
-_create_intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic
 
 
 def _build_vector(element_type: Any, values: float | Iterable[int]) -> Any:
@@ -57,7 +53,7 @@ class _Emitter:
 
     def call_intrinsic(self, name: str, return_type: Any, *arguments: Any, **options: Any) -> Any:
         function_type = ir.FunctionType(return_type, [item.type for item in arguments])
-        function = _cgutils.get_or_insert_function(self.builder.module, function_type, name)
+        function = self.builder.module.declare_intrinsic(name, fnty=function_type)
         return self.builder.call(function, arguments, **options)
 
     def decode_record(self, record: Any, high_bits: Any, entry_count: Any) -> tuple[Any, Any, Any]:
@@ -90,40 +86,59 @@ class _Emitter:
         return indexes, fields, builder.icmp_signed("<", lanes, counts)
 
 
-def _define_intrinsic(return_type: Any) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
+def _define_intrinsic(return_type: str) -> Callable[[Callable[..., Any]], Intrinsic]:
     """Make a function of an `_Emitter` and of int64 values callable from kernels."""
-
-    def define(emit: Callable[..., Any]) -> Callable[..., Any]:
-        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-            return emit(_Emitter(builder), *_cgutils.unpack_tuple(builder, arguments[0]))
-
-        def type_call(context: Any, *argument_types: Any) -> Any:
-            arguments = _types.StarArgTuple([types.int64] * len(argument_types))
-            return return_type(arguments), generate
-
-        return _create_intrinsic(type_call)
-
-    return define
+    return lambda emit: Intrinsic(
+        return_type, lambda builder, *values: emit(_Emitter(builder), *values)
+    )
 
 
-@_define_intrinsic(types.int64)
+@_define_intrinsic("int64")
 def load_byte(emitter: _Emitter, address: Any) -> Any:
     return emitter.builder.zext(emitter.builder.load(emitter.get_pointer(address, _INT8)), _INT64)
 
 
-@_define_intrinsic(types.void)
+@_define_intrinsic("void")
 def store_word(emitter: _Emitter, address: Any, word: Any) -> None:
     emitter.store_value(address, word)
 
 
-@_define_intrinsic(types.void)
+@_define_intrinsic("void")
 def prefetch_line(emitter: _Emitter, address: Any) -> None:
     """Any address is allowed."""
     pointer, options = emitter.get_pointer(address, _INT8), map(_INT32, (0, 3, 1))
     emitter.call_intrinsic("llvm.prefetch.p0", ir.VoidType(), pointer, *options)
 
 
-@_define_intrinsic(types.boolean)
+@_define_intrinsic("int64")
+def compress_bitmap(emitter: _Emitter, record: Any, high_bits: Any) -> Any:
+    """Write one byte per entry at `high_bits`, and return the entry count, which can be up to 120.
+
+    Return -1 on a processor that cannot compress bytes, where a table is faster than LLVM's code.
+    """
+    if not has_cpu_feature("avx512vbmi2"):
+        return _INT64(-1)
+    builder, lanes = emitter.builder, _build_vector(_INT8, range(LANE_COUNT))
+    count = _INT64(0)
+    for first_bit in 0, LANE_COUNT:
+        address = builder.add(record, _INT64(SCALE_BYTES + first_bit // 8))
+        word = builder.load(emitter.get_pointer(address, _INT64), align=1)
+        if first_bit:
+            word = builder.and_(
+                word, _INT64((1 << 8 * (FIELDS_OFFSET - SCALE_BYTES) - first_bit) - 1)
+            )
+        mask = builder.bitcast(word, ir.VectorType(ir.IntType(1), LANE_COUNT))
+        positions = emitter.call_intrinsic(
+            "llvm.x86.avx512.mask.compress.v64i8", lanes.type, lanes, lanes, mask
+        )
+        offsets = emitter.broadcast_scalar(builder.sub(_INT64(first_bit), count), _INT8)
+        zero_counts = builder.add(builder.sub(positions, lanes), offsets)
+        emitter.store_value(builder.add(high_bits, count), zero_counts)
+        count = builder.add(count, builder.ctpop(word))
+    return count
+
+
+@_define_intrinsic("boolean")
 def has_invalid_entry(emitter: _Emitter, record: Any, high_bits: Any, entry_count: Any) -> Any:
     """Return whether an index is out of order or beyond a whole chunk, or the padding is not 0."""
     builder = emitter.builder
@@ -135,7 +150,7 @@ def has_invalid_entry(emitter: _Emitter, record: Any, high_bits: Any, entry_coun
     return builder.icmp_unsigned("!=", builder.bitcast(defects, _INT64), _INT64(0))
 
 
-@_define_intrinsic(types.void)
+@_define_intrinsic("void")
 def write_entries(
     emitter: _Emitter,
     record: Any,
@@ -156,16 +171,34 @@ def write_entries(
     emitter.store_value(indexes_address, indexes)
 
 
-@_define_intrinsic(_types.UniTuple(types.float32, 2))
-def sum_terms(emitter: _Emitter, terms_address: Any, indexes_address: Any, entry_count: Any) -> Any:
-    """Return the sum of the entries' float32 terms, and the highest of any 64 aligned indexes."""
+@_define_intrinsic("UniTuple(float32, 2)")
+def sum_terms(
+    emitter: _Emitter, moments_address: Any, indexes_address: Any, entry_count: Any
+) -> Any:
+    """Return the sum of 1 / Adam's squared denominators, and the highest of 64 aligned indexes.
+
+    `moments_address` has each entry's packed second moment, which is a float32 with another bias.
+    """
     builder, zeros = emitter.builder, _build_vector(_FLOAT, 0.0)
     lanes, counts = (
         _build_vector(_INT16, range(LANE_COUNT)),
         emitter.broadcast_scalar(entry_count, _INT16),
     )
     is_entry = builder.icmp_signed("<", lanes, counts)
-    sums = builder.select(is_entry, emitter.load_vector(terms_address, _FLOAT), zeros)
+    moments = builder.zext(
+        emitter.load_vector(moments_address, _INT16), ir.VectorType(_INT32, LANE_COUNT)
+    )
+    bits = builder.shl(
+        builder.add(moments, _build_vector(_INT32, 126 << 10)), _build_vector(_INT32, 13)
+    )
+    # The quarter keeps an approximate root of a square from falling below its integer.
+    squares = builder.fadd(builder.bitcast(bits, zeros.type), _build_vector(_FLOAT, 0.25))
+    roots = emitter.call_intrinsic("llvm.sqrt.v64f32", zeros.type, squares, fastmath=("fast",))
+    roots = emitter.call_intrinsic("llvm.floor.v64f32", zeros.type, roots)
+    denominators = builder.fadd(roots, _build_vector(_FLOAT, float(EPSILON)))
+    denominators = builder.fmul(denominators, denominators)
+    terms = builder.fdiv(_build_vector(_FLOAT, 1.0), denominators, flags=("fast",))
+    sums = builder.select(is_entry, terms, zeros)
     options = {"fastmath": ("reassoc", "nnan", "nsz")}
     total = emitter.call_intrinsic(
         "llvm.vector.reduce.fadd.v64f32", _FLOAT, _FLOAT(0), sums, **options
@@ -179,4 +212,5 @@ def sum_terms(emitter: _Emitter, terms_address: Any, indexes_address: Any, entry
         added = builder.fadd(sums, emitter.shift_lanes(sums, distance, 0.0))
         sums = builder.select(is_same, added, sums)
     peak = emitter.call_intrinsic("llvm.vector.reduce.fmax.v64f32", _FLOAT, sums, **options)
-    return _cgutils.pack_array(builder, (total, peak))
+    pair = builder.insert_value(ir.ArrayType(_FLOAT, 2)(None), total, 0)
+    return builder.insert_value(pair, peak, 1)

@@ -2,7 +2,7 @@
 
 The general kernels of `top_k` take all other layouts and a last, partial chunk, and are the oracle
 of these. A batch is added chunk by chunk, so that the chunk's totals stay in the level-1 cache.
-Importing this module imports Numba. See journal/vector-kernels.md.
+See journal/vector-kernels.md.
 """
 
 from collections.abc import Sequence
@@ -19,21 +19,26 @@ from roundledger.training.codecs.record_vectors import (
     LANE_COUNT,
     RECORD_BYTES,
 )
+from roundledger.training.intrinsics import get_address
 from roundledger.training.jit import jit, jit_inline, view_read_only
 
 FloatArray = NDArray[np.float32]
-# The second moments of a stripe, the squared step scale of each second moment, and by payload
-# the sum of its leverages and their peak.
-LeverageArrays = tuple[NDArray[np.uint16], FloatArray, FloatArray]
+# The second moments of a stripe, and by payload the sum of its leverages and their peak.
+LeverageArrays = tuple[NDArray[np.uint16], FloatArray]
 # By record of a group: its address, its entry count, and 128 bytes for its indexes' high bits;
-# then its decoded indexes and values, and the terms of its leverage.
+# then its decoded indexes and values, and its entries' second moments.
 _Scratch = tuple[
-    NDArray[np.int64], NDArray[np.int64], ByteArray, NDArray[np.uint16], Int32Array, FloatArray
+    NDArray[np.int64],
+    NDArray[np.int64],
+    ByteArray,
+    NDArray[np.uint16],
+    Int32Array,
+    NDArray[np.uint16],
 ]
 
 # Records are decoded in groups, so that no vector load waits for the narrow stores just before it.
 _GROUP_SIZE = 16
-# A bitmap with every bit set has 120 entries, and each store is 8 bytes wide.
+# A bitmap with every bit set has 120 entries, and a store of 64 bytes may follow the first 64.
 _HIGH_BITS_BYTES = 128
 _CACHE_LINE_BYTES = 64
 _PREFETCH_BYTES = 3 * _CACHE_LINE_BYTES
@@ -49,7 +54,6 @@ _ZERO_WORDS = (
 )
 _NO_LEVERAGES = (
     view_read_only(np.empty(0, np.uint16)),
-    np.empty(0, np.float32),
     np.empty((0, 2), np.float32),
 )
 
@@ -82,19 +86,16 @@ def _allocate_scratch() -> _Scratch:
         np.zeros((_GROUP_SIZE, _HIGH_BITS_BYTES), np.uint8),
         np.empty(lanes, np.uint16),
         np.empty(lanes, np.int32),
-        np.zeros(lanes, np.float32),
+        np.zeros(lanes, np.uint16),
     )
-
-
-@jit_inline
-def _get_address(array: NDArray[np.generic]) -> int:
-    """Numba's own is unsigned, and its sum with a signed offset would be a float."""
-    return int(np.int64(array.ctypes.data))
 
 
 @jit_inline
 def _expand_bitmap(record: int, high_bits: int) -> int:
     """Write one byte per entry at `high_bits`. Return the entry count, which can be up to 120."""
+    entry_count: int = vectors.compress_bitmap(record, high_bits)
+    if entry_count >= 0:
+        return entry_count
     entry_count = 0
     for byte_index in range(FIELDS_OFFSET - SCALE_BYTES):
         byte = np.uint64(vectors.load_byte(record + SCALE_BYTES + byte_index))
@@ -117,8 +118,8 @@ def _count_valid_chunks(
     _, counts, high_bits, _, _, _ = scratch
     for first_chunk in range(0, chunk_count, _GROUP_SIZE):
         size = min(_GROUP_SIZE, chunk_count - first_chunk)
-        first_record = _get_address(payload) + first_chunk * RECORD_BYTES
-        first_bits = _get_address(high_bits)
+        first_record = get_address(payload) + first_chunk * RECORD_BYTES
+        first_bits = get_address(high_bits)
         for index in range(size):
             record = first_record + index * RECORD_BYTES
             vectors.prefetch_line(record + 2 * _GROUP_SIZE * RECORD_BYTES)
@@ -153,7 +154,7 @@ def _process_chunks(
         _decode_group(addresses, position, size, sign, scratch)
         if len(totals):
             _add_group(totals, position, size, payload_count, scratch)
-        if len(leverages[2]):
+        if len(leverages[1]):
             _measure_group(leverages, position, size, scratch)
 
 
@@ -166,7 +167,7 @@ def _decode_group(
     for index in range(size):
         records[index] = record = addresses[np.uint64(payload_index)] + chunk_index * RECORD_BYTES
         vectors.prefetch_line(record + _PREFETCH_BYTES)
-        count = _expand_bitmap(record, _get_address(high_bits[index]))
+        count = _expand_bitmap(record, get_address(high_bits[index]))
         counts[index] = min(count, CAPACITY)
         chunk_index, payload_index = _advance(chunk_index, payload_index, len(addresses))
     for index in range(size):
@@ -196,7 +197,7 @@ def _prefetch_next_chunk(
         share_bytes = _CACHE_LINE_BYTES * -(-chunk_bytes // (_CACHE_LINE_BYTES * payload_count))
         start = payload_index * share_bytes
         for offset in range(start, min(start + share_bytes, chunk_bytes), _CACHE_LINE_BYTES):
-            vectors.prefetch_line(_get_address(chunk) + chunk_bytes + offset)
+            vectors.prefetch_line(get_address(chunk) + chunk_bytes + offset)
 
 
 @jit_inline
@@ -217,19 +218,19 @@ def _add_group(
 def _measure_group(
     leverages: LeverageArrays, position: tuple[int, int], size: int, scratch: _Scratch
 ) -> None:
-    records, counts, _, indexes, _, terms = scratch
-    second_moments, squared_scales, rows = leverages
+    records, counts, _, indexes, _, moments = scratch
+    second_moments, rows = leverages
     chunk_index, payload_index = position
     for index in range(size):
         chunk = second_moments[np.uint64(chunk_index * CHUNK_PARAMETERS) :]
         _prefetch_next_chunk(chunk, payload_index, len(rows))
         for entry in range(CAPACITY):
-            terms[index, entry] = squared_scales[chunk[indexes[index, entry]]]
+            moments[index, entry] = chunk[indexes[index, entry]]
         chunk_index, payload_index = _advance(chunk_index, payload_index, len(rows))
     payload_index = position[1]
     for index in range(size):
         total, peak = vectors.sum_terms(
-            terms[index].ctypes.data, indexes[index].ctypes.data, counts[index]
+            moments[index].ctypes.data, indexes[index].ctypes.data, counts[index]
         )
         row, squared_scale = rows[np.uint64(payload_index)], _load_scale(records[index]) ** 2
         row[0] += squared_scale * total
