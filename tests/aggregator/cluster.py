@@ -197,7 +197,7 @@ class Cluster:
         )
         self.recipe = self.keyed_run.run.manifest.recipe
         self.stripe_groups, self.archive = stripe_groups, archive
-        self.backup_bucket = backup_bucket
+        self.backup_bucket, self.mirror = backup_bucket, None
         self.settings = replace(SETTINGS, **settings)
         self.network = SimulatedNetwork(self.loop)
         self.attach_replica(ScriptedReplica(self.keyed_run, host_count))
@@ -242,7 +242,7 @@ class Cluster:
             is_receiving=self.is_receiving,
         )
         self.problems[index] = context.problems
-        archives = self.archive, self.backup_bucket
+        archives = self.archive, self.backup_bucket, self.mirror
         node = self.nodes[index] = Aggregator(context, self.settings, TEST_TEXT, None, *archives)
         process = self.processes[index] = self.loop.create_process(name)
         self.network.attach(name, node.service, process)

@@ -211,7 +211,7 @@ def test_mirror_is_tried_again_in_the_next_round_while_an_aggregator_is_silent(t
 def test_success_of_a_parallel_read_does_not_hide_an_outage(tmp_path, spec):
     async def scenario():
         async def call_aggregator(*_, **options):
-            downloader._mirror.cancel_retry_delay()
+            downloader._shard_mirror.cancel_retry_delay()
             await downloader.fill_chunks(PartialDataset(spec), [1])
             raise NotFoundError("absent here")
 
@@ -248,7 +248,7 @@ def test_slow_link_to_the_only_source_gets_fewer_parallel_reads(tmp_path):
         return (tmp_path / name).read_bytes()[offsets.start : offsets.stop]
 
     downloader = create_downloader("http://mirror.invalid", spec)
-    downloader._mirror._read_range = read_range
+    downloader._shard_mirror._read_range = read_range
     SimulatedLoop().run(downloader.fill_chunks(dataset, range(20)))
     assert all(map(dataset.has_chunk, range(20)))
 

@@ -14,6 +14,7 @@ from roundledger.client.transfers import Downloader
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.ledger.duties import build_assignment
 from roundledger.network.bandwidth import BandwidthLimit
+from roundledger.protocol.api.mirror import LOCATE_DELTA, MirrorLocation
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.digests import hash_object
 from roundledger.server.aggregator.serve.downloads import select_range
@@ -167,8 +168,10 @@ def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
     limit, requested_bytes = BandwidthLimit(250_000), []
 
     async def record_request(node_name, endpoint, request, *, timeout_ms):
+        if endpoint is LOCATE_DELTA:
+            return MirrorLocation()
         requested_bytes.append(request.max_bytes)
-        await asyncio.Event().wait()
+        return await asyncio.Event().wait()
 
     downloader = Downloader(Session(Mock(call=record_request), (), Random(0)), manifest, limit)
     with pytest.raises(TimeoutError):
@@ -183,6 +186,8 @@ def test_download_under_a_limit_requests_each_byte_once(bytes_per_second):
     delta, requested_bytes = Random(0).randbytes(get_delta_bytes(recipe, 0)), []
 
     async def read_range(node_name, endpoint, request, *, timeout_ms):
+        if endpoint is LOCATE_DELTA:
+            return MirrorLocation()
         requested_bytes.append(request.max_bytes)
         return select_range(request, delta)
 

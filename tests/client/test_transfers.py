@@ -242,10 +242,10 @@ def test_the_first_delta_is_not_hedged_while_the_whole_fleet_fetches_it(scenario
     [digest] = scenario.wait_for_assignment(2).stripe_deltas
     scenario.session.min_hedge_ms = ROUND_MS / 50
     scenario.transport.delays_seconds["get_delta"] = ROUND_MS / 15 / 1000
-    sources = []
-    scenario.cluster.network.observe_call = lambda source, *_: sources.append(source)
+    calls = []
+    scenario.cluster.network.observe_call = lambda *call: calls.append((call[0], call[2].name))
     scenario.run(scenario.downloader.fetch_delta(0, 1, digest))
-    assert sources.count("client") == 1
+    assert [name for source, name in calls if source == "client"] == ["locate_delta", "get_delta"]
 
 
 def test_cache_that_ignores_ranges_is_asked_once_per_worker(scenario):
@@ -254,6 +254,8 @@ def test_cache_that_ignores_ranges_is_asked_once_per_worker(scenario):
     call_node = scenario.transport.call
 
     async def ignore_range(node_name, endpoint, request, **options):
+        if not endpoint.route.immutable:
+            return await call_node(node_name, endpoint, request, **options)
         whole_read = replace(request, offset=0, max_bytes=None)
         whole = (await call_node(node_name, endpoint, whole_read, **options)).data
         data = whole[request.offset :][: request.max_bytes]

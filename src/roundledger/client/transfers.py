@@ -1,31 +1,37 @@
-"""Parallel, resumable, verified downloads of immutable objects from the aggregators."""
+"""Parallel, resumable, verified downloads of immutable objects from the mirror or the group."""
 
 import asyncio
 import copy
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec import structs
 
 from roundledger.client.call_schedule import STALL_TIMEOUT_MS, compute_backoff_ms
+from roundledger.client.downloads import MAX_RANGE_BYTES
+from roundledger.client.downloads import Download as Download
+from roundledger.client.mirror import MAX_PARALLEL_OBJECTS, MirrorClient
 from roundledger.client.session import Session
 from roundledger.client.shard_mirror import ShardMirror
+from roundledger.client.transfer_tasks import TransferTasks
 from roundledger.concurrency import compute_by_size, get_monotonic_ms, run_concurrently
 from roundledger.network.bandwidth import MIN_CHUNK_BYTES, BandwidthLimit
 from roundledger.protocol.api import stripes
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.mirror import DeltaLookup, MirrorObject, WeightsLookup
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, WholeObjectRange
-from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import DecodingError, VerificationError
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.recipe import WEIGHT_BYTES, DatasetSpec, Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, NodeRole
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.takedowns import RemovedChunks, list_range_indexes
+from roundledger.training.aggregation import serialize_weights
 from roundledger.training.dataset import (
     DatasetChunk,
     PartialDataset,
@@ -35,55 +41,22 @@ from roundledger.training.dataset import (
 )
 from roundledger.training.layout import get_delta_bytes, get_weights_bytes
 from roundledger.training.shards import ShardLayout
+from roundledger.training.weight_coding import decode_weights
 
-MAX_RANGE_BYTES = 1024 * 1024
 # An interrupted download loses only the ranges in flight, so small snapshots are split as well.
 MIN_SNAPSHOT_RANGE_BYTES = 16 * 1024
 MIN_SNAPSHOT_RANGE_COUNT = 32
 MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
 MAX_INTERRUPTED_DELTAS = 2 * MAX_PARALLEL_REQUESTS
+# A mirror bills each request.
+MAX_MIRROR_REQUEST_BYTES = 32 * 1024 * 1024
+# How long after a round's deadline its deltas are awaited, as a share of the round.
+PREFETCH_ROUND_FRACTION = 1 / 4
 FIRST_HEDGE_ROUND_FRACTION = 1 / 10
 # The kernel receives a reply at the link's speed, so under a download limit a request is for at
 # most this much of the limit.
 LIMITED_REQUEST_SECONDS = 0.25
-
-
-@dataclass
-class Download:
-    """The progress of one object. Pass it to `Downloader.complete_download` again to resume."""
-
-    endpoint: Endpoint[ObjectRead, ByteRange]
-    request: ObjectRead
-    total_bytes: int
-    range_bytes: int = MAX_RANGE_BYTES
-    # Unverified bytes by offset.
-    ranges: dict[int, memoryview] = field(default_factory=dict)
-    # The requests in flight, by offset.
-    range_tasks: dict[int, asyncio.Task[None]] = field(default_factory=dict)
-
-    def merge_ranges(self, min_bytes: int) -> None:
-        """Before any transfer, multiply `range_bytes` to reach `min_bytes` or `MAX_RANGE_BYTES`."""
-        factor = min(-(-min_bytes // self.range_bytes), MAX_RANGE_BYTES // self.range_bytes)
-        self.range_bytes *= max(1, factor)
-
-    def fill_ranges(self, data: memoryview) -> None:
-        """Take the whole object, and end the requests in flight."""
-        offsets = range(0, self.total_bytes, self.range_bytes)
-        self.ranges = {offset: data[offset : offset + self.range_bytes] for offset in offsets}
-        for task in self.range_tasks.values():
-            task.cancel()
-
-    def assemble_ranges(self) -> Buffer:
-        """Return the verified object."""
-        parts = [self.ranges[offset] for offset in sorted(self.ranges)]
-        data: Buffer = parts[0] if len(parts) == 1 else b"".join(parts)
-        if hash_object(data) != self.request.digest:
-            raise VerificationError(
-                f"{self.endpoint.name} of stripe_index={self.request.stripe_index}, round_number="
-                f"{self.request.round_number} does not match digest {self.request.digest.hex()}"
-            )
-        return data
 
 
 def plan_weights(recipe: Recipe, stripe_index: int, round_number: int, digest: Digest) -> Download:
@@ -108,27 +81,42 @@ class Downloader:
         self.session = session
         self.manifest = manifest
         self._recipe = recipe = manifest.recipe
-        self._mirror = None
+        self._shard_mirror = None
         if recipe.shards and recipe.shards.url:
-            self._mirror = ShardMirror(
+            self._shard_mirror = ShardMirror(
                 recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards), download_limit
             )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
         self._download_limit = download_limit
         # The owner can amend it.
         self.round_ms = manifest.policy.round_ms
-        self._keeps_ranges = False
-        self._range_tasks: dict[asyncio.Task[None], asyncio.TimerHandle | None] = {}
-        # By digest, oldest first.
+        self._mirror = MirrorClient(manifest)
+        self._tasks = TransferTasks()
+        # By digest, oldest first: the deltas that were prefetched, or whose call was cancelled.
         self._interrupted_deltas: dict[Digest, Download] = {}
+        # With its round number.
+        self._prefetch: tuple[int, asyncio.Task[None]] | None = None
 
     def __enter__(self) -> None:
-        self._keeps_ranges = True
+        self._tasks.keeps_tasks = True
 
     def __exit__(self, *exception_info: object) -> None:
-        self._keeps_ranges = False
-        for task in self._range_tasks:
-            task.cancel()
+        self._tasks.keeps_tasks = False
+        self._tasks.cancel_tasks()
+
+    async def find_mirrored_round(self, stripe_index: int, round_number: int) -> int | None:
+        """Return the final round nearest to `round_number` whose weights the mirror has."""
+        lookup = WeightsLookup(stripe_index, RoundNumber(round_number))
+        location = await self._mirror.locate_objects(self.session, lookup)
+        return location.round_number if location else None
+
+    def prefetch_deltas(self, round_number: int, delay_ms: float) -> None:
+        """After `delay_ms`, download from the mirror what the round's commit will probably name."""
+        if self._prefetch:
+            self._prefetch[1].cancel()
+        if self._mirror.is_known and self._tasks.keeps_tasks:
+            task = self._tasks.create_task(self._prefetch_deltas(round_number, delay_ms))
+            self._prefetch = round_number, task
 
     def plan_weights(self, stripe_index: int, round_number: int, digest: Digest) -> Download:
         return plan_weights(self._recipe, stripe_index, round_number, digest)
@@ -141,14 +129,9 @@ class Downloader:
         if is_optional and session.retry_timeout_ms is None:
             session = copy.copy(session)
             session.retry_timeout_ms = STALL_TIMEOUT_MS
-        request = ObjectRead(stripe_index, RoundNumber(round_number), digest)
-        interrupted, total_bytes = (
-            self._interrupted_deltas,
-            get_delta_bytes(self._recipe, stripe_index),
-        )
-        download = interrupted.pop(digest, None) or Download(
-            stripes.GET_DELTA, request, total_bytes
-        )
+        if self._prefetch and self._prefetch[0] <= round_number:
+            self._prefetch[1].cancel()
+        download = self._take_delta(stripe_index, round_number, digest)
         try:
             return await self.complete_download(download, session)
         except UnavailableError as error:
@@ -156,9 +139,7 @@ class Downloader:
                 raise
             raise NotFoundError(str(error)) from error
         except asyncio.CancelledError:
-            interrupted[digest] = download
-            if len(interrupted) > MAX_INTERRUPTED_DELTAS:
-                del interrupted[next(iter(interrupted))]
+            self._keep_delta(download)
             raise
 
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:
@@ -177,7 +158,7 @@ class Downloader:
 
     async def fill_chunks(self, dataset: PartialDataset, chunk_indexes: Iterable[int]) -> None:
         """If the aggregators lack a chunk, wait out an outage of the mirror, its only source."""
-        indexes, mirror = sorted(set(chunk_indexes)), self._mirror
+        indexes, mirror = sorted(set(chunk_indexes)), self._shard_mirror
         timeout_ms = self.session.retry_timeout_ms
         timeout_ms = STALL_TIMEOUT_MS if timeout_ms is None else timeout_ms
         progress_ms, failed_count = 0, 0
@@ -225,7 +206,8 @@ class Downloader:
         await run_concurrently(fetch_chunks() for _ in range(worker_count))
 
     async def complete_download(self, download: Download, session: Session | None = None) -> Buffer:
-        """Fetch the missing ranges from the stripe's group, and return the verified object."""
+        """Fetch the missing ranges from the mirror or the group. Return the verified object."""
+        await self._download_from_mirror(session or self.session, download)
         group_names = self.manifest.list_group_names(download.request.stripe_index)
         try:
             return await self._download_from(session or self.session, group_names, download)
@@ -242,6 +224,99 @@ class Downloader:
         download.ranges = {}
         raise mismatch
 
+    def _take_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Download:
+        request = ObjectRead(stripe_index, RoundNumber(round_number), digest)
+        download = self._interrupted_deltas.pop(digest, None)
+        return download or Download(
+            stripes.GET_DELTA, request, get_delta_bytes(self._recipe, stripe_index)
+        )
+
+    def _keep_delta(self, download: Download) -> None:
+        interrupted = self._interrupted_deltas
+        interrupted[download.request.digest] = download
+        if len(interrupted) > max(MAX_INTERRUPTED_DELTAS, self._recipe.stripe_count):
+            del interrupted[next(iter(interrupted))]
+
+    async def _prefetch_deltas(self, round_number: int, delay_ms: float) -> None:
+        await asyncio.sleep(delay_ms / 1000)
+        stripe_indexes = iter(range(self._recipe.stripe_count))
+        wait_ms = min(MAX_WAIT_MS, int(PREFETCH_ROUND_FRACTION * self.round_ms))
+
+        async def prefetch_stripes() -> None:
+            for index in stripe_indexes:
+                lookup = DeltaLookup(index, RoundNumber(round_number), wait_ms=wait_ms)
+                if location := await self._mirror.locate_objects(self.session, lookup):
+                    download = self._take_delta(index, round_number, location.objects[0].digest)
+                    download.location = location
+                    self._keep_delta(download)
+                    for span, item in _list_mirror_parts(download):
+                        await self._start_mirror_part(self.session, download, span, item)
+
+        await run_concurrently(prefetch_stripes() for _ in range(MAX_PARALLEL_OBJECTS))
+
+    async def _download_from_mirror(self, session: Session, download: Download) -> None:
+        """Fill the ranges that the mirror has, each from the aggregators if that is faster."""
+        mirror, request = self._mirror, download.request
+        fields = request.stripe_index, request.round_number
+        if not download.list_missing(range(download.total_bytes)):
+            return
+        if download.endpoint is stripes.GET_WEIGHTS:
+            download.location = await mirror.locate_objects(session, WeightsLookup(*fields))
+        elif download.endpoint is stripes.GET_DELTA and not download.location:
+            lookup = DeltaLookup(*fields, request.digest)
+            download.location = await mirror.locate_objects(session, lookup)
+        names = self.manifest.list_group_names(request.stripe_index)
+        parts = _list_mirror_parts(download)
+        pending = iter(parts)
+
+        async def fetch_parts() -> None:
+            for span, item in pending:
+                fetch_directly = partial(self._fetch_ranges, session, names, download, span)
+                if task := await self._start_mirror_part(session, download, span, item):
+                    wait_for_task = partial(self._tasks.wait_for_task, task, self.round_ms)
+                    await mirror.hedge_transfer(wait_for_task, fetch_directly, item.byte_count)
+                    download.mirror_tasks.pop(span.start, task).cancel()
+                await fetch_directly()
+
+        await run_concurrently(fetch_parts() for _ in parts[:MAX_PARALLEL_OBJECTS])
+
+    async def _start_mirror_part(
+        self, session: Session, download: Download, span: range, item: MirrorObject
+    ) -> asyncio.Task[None] | None:
+        """Return the transfer of `item`, which fills the bytes `span` unless it fails."""
+
+        async def read_part(url: str) -> None:
+            request_bytes = self._limit_request_bytes(MAX_MIRROR_REQUEST_BYTES)
+            data = await self._mirror.read_object(session, url, item, request_bytes)
+            if data and download.endpoint is stripes.GET_WEIGHTS:
+                decode_part = partial(decode_weights, data, len(span) // WEIGHT_BYTES)
+                try:
+                    data = serialize_weights(await compute_by_size(len(span), decode_part))
+                except DecodingError as error:
+                    self._mirror.record_failure(f"{item.name}: {error}")
+                    return
+            if data and len(data) == len(span):
+                download.fill_ranges(data, span.start)
+
+        task, mirror = download.mirror_tasks.get(span.start), self._mirror
+        if task and not task.done():
+            return task
+        if not (download.list_missing(span) and download.location and download.location.url):
+            return None
+        url = download.location.url
+        await mirror.permits.acquire()
+        if mirror.is_bypassed:
+            mirror.permits.release()
+            return None
+        task = download.mirror_tasks[span.start] = self._tasks.create_task(read_part(url))
+        task.add_done_callback(lambda _: mirror.permits.release())
+        return task
+
+    def _limit_request_bytes(self, max_bytes: int) -> int:
+        if (limit := self._download_limit) is None:
+            return max_bytes
+        return max(MIN_CHUNK_BYTES, int(limit.bytes_per_second * LIMITED_REQUEST_SECONDS))
+
     def _compute_first_hedge_ms(self, session: Session, download: Download) -> float | None:
         """All hosts fetch their first delta at once, and none has measured a latency yet.
 
@@ -255,8 +330,13 @@ class Downloader:
     async def _download_from(
         self, session: Session, node_names: Sequence[str], download: Download
     ) -> Buffer:
-        all_offsets = range(0, download.total_bytes, download.range_bytes)
-        missing_offsets = [offset for offset in all_offsets if offset not in download.ranges]
+        await self._fetch_ranges(session, node_names, download, range(download.total_bytes))
+        return await compute_by_size(download.total_bytes, download.assemble_ranges)
+
+    async def _fetch_ranges(
+        self, session: Session, node_names: Sequence[str], download: Download, span: range
+    ) -> None:
+        missing_offsets = download.list_missing(span)
         offsets = iter(missing_offsets)
 
         async def fetch_part(offset: int, byte_count: int, rotation: int) -> memoryview:
@@ -278,10 +358,7 @@ class Downloader:
 
         async def fetch_range(offset: int, rotation: int) -> None:
             stop = min(offset + download.range_bytes, download.total_bytes)
-            part_bytes = download.range_bytes
-            if limit := self._download_limit:
-                part_bytes = int(limit.bytes_per_second * LIMITED_REQUEST_SECONDS)
-                part_bytes = max(MIN_CHUNK_BYTES, part_bytes)
+            part_bytes = self._limit_request_bytes(download.range_bytes)
             parts = [
                 await fetch_part(start, min(part_bytes, stop - start), rotation)
                 for start in range(offset, stop, part_bytes)
@@ -295,38 +372,31 @@ class Downloader:
                     task = download.range_tasks.get(offset)
                     if task is None or task.done():
                         await self._request_permits.acquire()
-                        task = asyncio.create_task(fetch_range(offset, worker_index))
-                        task.add_done_callback(self._finish_range_task)
+                        task = self._tasks.create_task(fetch_range(offset, worker_index))
+                        task.add_done_callback(lambda _: self._request_permits.release())
                         download.range_tasks[offset] = task
-                    await self._wait_for_range(task)
+                    await self._tasks.wait_for_task(task, self.round_ms)
                 download.range_tasks.pop(offset, None)
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_offsets))
         await run_concurrently(map(fetch_ranges, range(worker_count)))
-        return await compute_by_size(download.total_bytes, download.assemble_ranges)
 
-    async def _wait_for_range(self, task: asyncio.Task[None]) -> None:
-        if grace_timer := self._range_tasks.get(task):
-            grace_timer.cancel()
-        self._range_tasks[task] = None
-        try:
-            await asyncio.wait([task])
-        except asyncio.CancelledError:
-            if self._keeps_ranges and not task.done():
-                loop = asyncio.get_running_loop()
-                self._range_tasks[task] = loop.call_later(self.round_ms / 1000, task.cancel)
-            else:
-                task.cancel()
-            raise
-        if not task.cancelled():
-            task.result()
 
-    def _finish_range_task(self, task: asyncio.Task[None]) -> None:
-        self._request_permits.release()
-        if grace_timer := self._range_tasks.pop(task):
-            grace_timer.cancel()
-        if not task.cancelled():
-            task.exception()  # Nobody may be waiting for it.
+def _list_mirror_parts(download: Download) -> list[tuple[range, MirrorObject]]:
+    """Return the mirror's objects with the bytes that each fills, or none if they do not fit."""
+    location, total_bytes = download.location, download.total_bytes
+    if location is None or location.round_number != download.request.round_number:
+        return []
+    part_bytes = WEIGHT_BYTES * location.part_parameter_count or total_bytes
+    starts = range(0, total_bytes, part_bytes)
+    if len(starts) != len(location.objects) or (
+        len(starts) > 1 and part_bytes % download.range_bytes
+    ):
+        return []
+    return [
+        (range(start, min(total_bytes, start + part_bytes)), item)
+        for start, item in zip(starts, location.objects, strict=True)
+    ]
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:

@@ -1,21 +1,23 @@
 """A bounded cache of verified weights, which the participants of one process may share.
 
 Each stripe advances on its own: from a cached version through deltas where that transfers fewer
-bytes, otherwise from a snapshot. A cancelled load keeps its progress, so a download that lasts
-several rounds is resumed by the next load and then caught up through deltas.
+bytes, otherwise from a snapshot, which can be the mirror's one of an earlier round. A cancelled
+load keeps its progress, so a download that lasts several rounds is resumed by the next load and
+then caught up through deltas.
 """
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from operator import itemgetter
 from weakref import WeakKeyDictionary
 
+from roundledger.client.downloads import Download
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
-from roundledger.client.transfers import Download, Downloader
+from roundledger.client.transfers import Downloader
 from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
@@ -201,19 +203,60 @@ class WeightsCache:
         if path is None and nearby_rounds:
             rounds = [*nearby_rounds, target.round_number]
             first_round, reader = min(rounds) - max_step_count, Reader(downloader.session)
-            # A host knows the abandoned commits from its assignments, unless it missed some.
-            for fetch_links in (self._fetch_current_links, self._fetch_abandoned_links):
-                await fetch_links(reader, first_round, max(rounds))
-                if path := self._lineage.find_path(stripe.versions, target):
-                    break
+            path = await self._fetch_path(reader, stripe.versions, target, first_round, max(rounds))
         if path and len(path[1]) <= max_step_count:
             return path
+        if mirrored := await self._find_mirrored(
+            downloader, stripe, target, digest, max_step_count
+        ):
+            version, download, steps = mirrored
+            await _fetch_snapshot(downloader, stripe, version, download)
+            return version, steps
         download = downloader.plan_weights(stripe.index, target.round_number, digest)
         if nearby_rounds:
             # The link carries a delta per round, so smaller ranges would only add round trips.
             download.merge_ranges(get_delta_bytes(self._recipe, stripe.index))
         await _fetch_snapshot(downloader, stripe, target, download)
         return target, []
+
+    async def _find_mirrored(
+        self,
+        downloader: Downloader,
+        stripe: _Stripe,
+        target: Version,
+        digest: Digest,
+        max_step_count: int,
+    ) -> tuple[Version, Download, list[DeltaStep]] | None:
+        """Return the mirror's weights, and the steps from them to `target`, if those are few."""
+        number = await downloader.find_mirrored_round(stripe.index, target.round_number)
+        if number is None or abs(number - target.round_number) > max_step_count:
+            return None
+        version, steps = target, list[DeltaStep]()
+        if number != target.round_number:
+            reader, rounds = Reader(downloader.session), sorted((number, target.round_number))
+            checkpoint = await reader.fetch_checkpoint(downloader.manifest, number)
+            version = Version(number, checkpoint.compute_weights_digest())
+            digest = checkpoint.stripe_weights[stripe.index]
+            if not (path := await self._fetch_path(reader, [version], target, *rounds)):
+                return None
+            steps = path[1]
+        return version, downloader.plan_weights(stripe.index, number, digest), steps
+
+    async def _fetch_path(
+        self,
+        reader: Reader,
+        sources: Collection[Version],
+        target: Version,
+        first_round: int,
+        last_round: int,
+    ) -> tuple[Version, list[DeltaStep]] | None:
+        """Learn the links of these rounds, unless a path is known."""
+        # A host knows the abandoned commits from its assignments, unless it missed some.
+        for fetch_links in (self._fetch_current_links, self._fetch_abandoned_links):
+            if path := self._lineage.find_path(sources, target):
+                return path
+            await fetch_links(reader, first_round, last_round)
+        return self._lineage.find_path(sources, target)
 
     async def _fetch_current_links(self, reader: Reader, first_round: int, last_round: int) -> None:
         while True:
@@ -324,7 +367,8 @@ async def _fetch_snapshot(
     try:
         data = await downloader.complete_download(download)
     except BaseException as error:
-        if not (download.ranges and isinstance(error, asyncio.CancelledError)):
+        has_progress = download.ranges or download.mirror_tasks
+        if not (has_progress and isinstance(error, asyncio.CancelledError)):
             stripe.partial_snapshot = None
         raise
     stripe.partial_snapshot = None

@@ -11,8 +11,9 @@ from contextlib import suppress
 from typing import Literal, NoReturn
 
 from roundledger.client.context import RunResources
+from roundledger.client.downloads import Download
 from roundledger.client.lineage import Version
-from roundledger.client.transfers import Download, plan_weights
+from roundledger.client.transfers import plan_weights
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode

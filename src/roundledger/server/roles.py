@@ -5,6 +5,7 @@ Each role imports its own modules, so that a replica never loads NumPy or Numba.
 
 from dataclasses import replace
 from itertools import islice
+from typing import TYPE_CHECKING
 
 from msgspec import structs
 
@@ -16,6 +17,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
 from roundledger.storage.closing_files import (
@@ -23,6 +25,9 @@ from roundledger.storage.closing_files import (
     read_ancestor_closings,
     read_closing_file,
 )
+
+if TYPE_CHECKING:
+    from roundledger.server.aggregator.store.s3_archive import S3Archive
 
 
 def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite]:
@@ -84,14 +89,22 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
         manifest, directory.get_initial_weights_path, directory.get_initial_optimizer_path
     )
     loader = files if manifest.has_stored_weights else None
-    settings, archives = config.settings.aggregator, []
+    settings = config.settings.aggregator
     if settings.is_archive_replicated is None:  # The disk was sized for an earlier release.
         settings = structs.replace(settings, is_archive_replicated=True)
-    for archive_settings in settings.list_archives():
-        from roundledger.server.aggregator.store.s3_archive import S3Archive
-
-        archives.append(S3Archive(archive_settings, directory.path))
+    archives = [
+        _open_bucket(item, directory)
+        for item in (settings.archive, settings.backup_archive, settings.mirror)
+    ]
     aggregator = Aggregator(context, settings, dataset, loader, *archives)
     handler = OptimizerHandler(aggregator.members, files)
     aggregator.service.bind(GET_OPTIMIZER, handler.get_optimizer)
     return aggregator
+
+
+def _open_bucket(settings: ArchiveSettings | None, directory: NodeDirectory) -> "S3Archive | None":
+    if settings is None:
+        return None
+    from roundledger.server.aggregator.store.s3_archive import S3Archive
+
+    return S3Archive(settings, directory.path)

@@ -12,6 +12,7 @@ from typing import NoReturn
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api import stripes
+from roundledger.protocol.api.mirror import LOCATE_DELTA, LOCATE_WEIGHTS
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
@@ -23,6 +24,7 @@ from roundledger.server.aggregator.ingest.equivocation import EquivocationDetect
 from roundledger.server.aggregator.ingest.header_spool import HeaderSpool
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
+from roundledger.server.aggregator.mirror.service import MirrorService
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetSource
@@ -63,6 +65,7 @@ class Aggregator:
         load_initial_weights: InitialStripeSource | None = None,
         archive: Archive | None = None,
         backup_archive: Archive | None = None,
+        mirror: Archive | None = None,
     ) -> None:
         """`load_initial_weights` takes a stripe index. None selects the program's own weights."""
         # Refuse a later release's directory before any task of the process can write to it.
@@ -99,6 +102,7 @@ class Aggregator:
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
         # By stripe index.
         self.members = {stripe.index: GroupMember(stripe, shared) for stripe in held_stripes}
+        self.mirror = MirrorService(shared, self.members, mirror, settings.mirror)
         self._reporter = Reporter(
             shared, settings, list(self.members.values()), self._dataset.awaits_exclusion
         )
@@ -127,6 +131,7 @@ class Aggregator:
             tasks.create_task(self._reporter.run())
             for member in self.members.values():
                 tasks.create_task(member.run())
+            tasks.create_task(self.mirror.run())
             if first := self.members.get(0):
                 screener = Screener(
                     self._context, first.store, self._shared.pacer, self._get_statistics
@@ -166,7 +171,9 @@ class Aggregator:
             totals["incomplete_final_rounds"] = max(1, totals["incomplete_final_rounds"])
         if not self._is_started:
             del totals["unarchived_final_rounds"], totals["disk_free_bytes"]
-        for client in filter(None, (self._shared.archive, self._shared.backup_archive)):
+        for client in filter(
+            None, (self._shared.archive, self._shared.backup_archive, self.mirror.client)
+        ):
             totals.update({f"{client.name}_{name}_total": n for name, n in client.counters.items()})
         return {f"roundledger_aggregator_{name}": value for name, value in totals.items()}
 
@@ -193,7 +200,9 @@ class Aggregator:
         bind, member = self._bind_handler, self._get_member
         bind(stripes.UPLOAD_STRIPE, lambda r: member(r.proof.leaf_index).uploads.handle_upload(r))
         bind(stripes.GET_WEIGHTS, lambda r: member(r.stripe_index).downloads.get_weights(r))
-        bind(stripes.GET_DELTA, lambda r: member(r.stripe_index).downloads.get_delta(r))
+        bind(stripes.GET_DELTA, self._get_delta)
+        bind(LOCATE_DELTA, lambda r: self.mirror.locate_delta(member(r.stripe_index), r))
+        bind(LOCATE_WEIGHTS, lambda r: self.mirror.locate_weights(member(r.stripe_index), r))
         bind(stripes.GET_UPDATES, lambda r: member(r.stripe_index).downloads.get_updates(r))
         bind(
             stripes.GET_STRUCK_UPDATE,
@@ -251,6 +260,12 @@ class Aggregator:
                 f"aggregator {self._context.node_index} does not hold stripe_index={stripe_index}"
             )
         return member
+
+    async def _get_delta(self, request: stripes.ObjectRead) -> stripes.ByteRange:
+        member = self._get_member(request.stripe_index)
+        reply = await member.downloads.get_delta(request)
+        self.mirror.record_download(member, request.round_number, len(reply.data))
+        return reply
 
     async def _get_statistics(self, request: StatisticsRequest) -> StatisticsReply:
         return await self._get_member(request.stripe_index).statistics.get_statistics(request)

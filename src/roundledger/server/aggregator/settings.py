@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from roundledger.network.tls import normalize_url
 from roundledger.protocol.encoding import MEBIBYTE, Positive, Unsigned
+from roundledger.protocol.errors import ConfigurationError
 
 
 class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -23,6 +25,19 @@ class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
     allow_plain_http: bool = False
     # "virtual" puts the bucket's name before the host name of `endpoint_url`.
     addressing_style: Literal["path", "virtual"] = "path"
+
+
+class MirrorSettings(ArchiveSettings, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """An existing bucket that anyone can read, from which clients download deltas and weights."""
+
+    # Where clients read the bucket: its own address, or that of a CDN in front of it.
+    public_url: Annotated[str, Meta(min_length=1)]
+    # A file that holds the secret access key, relative to the directory of node.toml.
+    secret_key_file: str = "keys/mirror.secret"
+
+
+def _identify_bucket(settings: ArchiveSettings) -> tuple[str, str]:
+    return settings.endpoint_url.rstrip("/").lower(), settings.bucket
 
 
 class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -65,19 +80,29 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # `init` sets this and `retention_rounds` for a large, fully audited run with an archive. Other
     # runs keep their updates, so that anyone can check any sum. See journal/compact-sums.md.
     archive_sums: bool | None = None
+    # Without a mirror, the aggregators send every delta and all weights themselves.
+    mirror: MirrorSettings | None = None
 
     def __post_init__(self) -> None:
+        if mirror := self.mirror:
+            try:
+                normalize_url(mirror.public_url)
+            except ConfigurationError as error:
+                raise ValueError(f"mirror.public_url: {error}") from error
+            private = filter(None, (self.archive, self.backup_archive))
+            if _identify_bucket(mirror) in map(_identify_bucket, private):
+                raise ValueError(
+                    f"mirror needs a bucket of its own, because anyone could read the archived "
+                    f"updates in {mirror.bucket!r}"
+                )
         if self.archive_sums and not self.retention_rounds:
             raise ValueError("archive_sums needs retention_rounds")
         if not (second := self.backup_archive):
             return
         if not (self.archive and self.keep_backups):
             raise ValueError("backup_archive needs an archive, and keep_backups = true")
-        locations = {
-            (item.endpoint_url.rstrip("/").lower(), item.bucket) for item in (self.archive, second)
-        }
-        if len(locations) == 1:
+        if _identify_bucket(self.archive) == _identify_bucket(second):
             raise ValueError(f"backup_archive and archive are the same bucket, {second.bucket!r}")
 
     def list_archives(self) -> list[ArchiveSettings]:
-        return [item for item in (self.archive, self.backup_archive) if item]
+        return [item for item in (self.archive, self.backup_archive, self.mirror) if item]

@@ -23,7 +23,7 @@ from roundledger.network.tls import is_loopback
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.settings import ArchiveSettings, MirrorSettings
 from roundledger.server.aggregator.store.archive import (
     TAIL_BYTES,
     BrokenObjectError,
@@ -97,6 +97,8 @@ class S3Archive:
         key_path = base_directory / settings.secret_key_file
         provider = FileProvider(FileCredentials(key_path, settings.access_key_id))
         self._bucket = settings.bucket
+        is_public = isinstance(settings, MirrorSettings)
+        self._cache_control = "public, max-age=31536000, immutable" if is_public else "no-store"
         # A slow archive must not occupy the threads that the open round needs.
         self._threads = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
         # With that one provider, and an explicit region and defaults mode, boto3 queries no
@@ -170,6 +172,7 @@ class S3Archive:
                 Bucket=self._bucket,
                 Key=key,
                 Body=data,
+                CacheControl=self._cache_control,
                 ContentMD5=b64encode(md5).decode(),
                 Metadata={DIGEST_METADATA_KEY: hash_object(data).hex()},
             )

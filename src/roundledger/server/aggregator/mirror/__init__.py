@@ -1,0 +1,1 @@
+"""Publishes deltas and compact weights in a public bucket, from which clients download them."""
