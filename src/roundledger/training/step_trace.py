@@ -1,6 +1,8 @@
 """One step of a contribution in detail, for a party to a dispute."""
 
+from collections.abc import Callable
 from functools import cached_property
+from typing import NamedTuple
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -17,6 +19,41 @@ from roundledger.training.weights import Weights
 
 # Of a larger step, a party keeps only the first state and recomputes the disputed operation's.
 MAX_RETAINED_BYTES = 128 * 1024**2
+# Values of at least this size go through a `StoreValue`. Each may cost a file descriptor.
+MIN_STORED_BYTES = 32 * 1024**2
+
+# Returns an equal array that occupies no main memory, such as a mapped file.
+StoreValue = Callable[[Value], Value]
+
+
+def keep_value(value: Value) -> Value:
+    return value
+
+
+class TraceBytes(NamedTuple):
+    """The peaks of a trace whose `StoreValue` frees main memory, besides the base weights."""
+
+    memory_bytes: int
+    stored_bytes: int
+
+
+def estimate_trace_bytes(program: Program) -> TraceBytes:
+    """Count the first two steps. An output is in memory, and serialized, before it is stored."""
+    graph, memory_bytes, stored_bytes = program.graph, 0, 0
+    for step_index, step in enumerate(graph.steps[:2]):
+        first_names = graph.get_live_names(step_index, 0) if step_index else ()
+        sizes = {name: graph.value_types[name].serialized_bytes for name in first_names}
+        for operation in step.operations:
+            output_bytes = operation.output_type.serialized_bytes
+            kept_bytes = sum(size for size in sizes.values() if size < MIN_STORED_BYTES)
+            copy_count = 2 if operation.output_type.tile_shape else 1
+            memory_bytes = max(memory_bytes, kept_bytes + copy_count * output_bytes)
+            sizes[operation.name] = output_bytes
+            large_bytes = sum(size for size in sizes.values() if size >= MIN_STORED_BYTES)
+            stored_bytes = max(stored_bytes, large_bytes)
+            for name in set(graph.get_last_reads(operation)).difference(first_names):
+                sizes.pop(name, None)
+    return TraceBytes(memory_bytes, stored_bytes)
 
 
 def trace_step(
@@ -29,7 +66,13 @@ class StepTrace:
     """The states and values of one step, once `run_steps` has completed."""
 
     def __init__(
-        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, step_index: int
+        self,
+        program: Program,
+        slot: Slot,
+        weights: Weights,
+        dataset: Dataset,
+        step_index: int,
+        store_value: StoreValue = keep_value,
     ) -> None:
         program.graph.get_operation(step_index, 0)  # Validates step_index, a referee's input.
         self.step_index = step_index
@@ -39,6 +82,13 @@ class StepTrace:
         self._dataset = dataset
         self._interpreter = Interpreter(program, slot, weights, dataset)
         self._first_values: dict[str, Value] = {}
+        self._store_value = store_value
+
+    def _store_output(self, name: str) -> None:
+        values = self._interpreter.values
+        values[name] = load_value(values[name])
+        if values[name].nbytes >= MIN_STORED_BYTES:
+            values[name] = self._store_value(values[name])
 
     def run_steps(self) -> Computation["StepTrace"]:
         """Execute the steps up to `step_index`, and that one operation by operation."""
@@ -46,13 +96,13 @@ class StepTrace:
         total_bytes = sum(item.output_type.serialized_bytes for item in self._operations)
         with interpreter.guard_result():
             yield from interpreter.run_steps(self.step_index)
-            self._first_values = {
-                name: load_value(item) for name, item in interpreter.values.items()
-            }
-            interpreter.values = dict(self._first_values)
+            for name in interpreter.values.keys() - set(self._program.graph.base_names):
+                self._store_output(name)
+            self._first_values = dict(interpreter.values)
             for operation in self._operations:
                 digest = operation.output_type.compute_digest(interpreter.run_operation(operation))
                 interpreter.digests[operation.name] = digest
+                self._store_output(operation.name)
                 if total_bytes > MAX_RETAINED_BYTES:
                     interpreter.discard_inputs(operation)
                 yield Progress(0, interpreter.release_device)
@@ -78,8 +128,12 @@ class StepTrace:
         if not interpreter.values.keys() >= {operation.name, *operation.inputs}:
             interpreter.values = dict(self._first_values)
             with interpreter.guard_result():
-                yield from interpreter.run_operations(self._operations[:operation_index])
-                interpreter.run_operation(operation)
+                for item in self._operations[: operation_index + 1]:
+                    interpreter.run_operation(item)
+                    self._store_output(item.name)
+                    if item is not operation:
+                        interpreter.discard_inputs(item)
+                        yield Progress(0, interpreter.release_device)
         return operation
 
     def open_state(self, completed_count: int) -> tuple[StateEntry, ...]:

@@ -72,8 +72,10 @@ class SegmentedVector(ResidentValue):
                 yield stored, values[start - offset : stop - offset]
 
     def load_array(self) -> Value:
-        self.offload()
-        return np.concatenate([segment.numpy() for segment in self.segments])
+        array = np.empty(self._slices[-1].stop, np.float32)
+        for segment, bounds in zip(self.segments, self._slices, strict=True):
+            array[bounds] = segment.cpu().numpy()
+        return array
 
     def offload(self) -> None:
         for index, segment in enumerate(self.segments):
