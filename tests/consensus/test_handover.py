@@ -53,6 +53,21 @@ async def test_leader_stays_if_only_bursts_of_load_delay_it(cluster):
 
 
 @simulate(3)
+async def test_leader_stays_unless_a_delay_lasts_a_whole_round(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term, is_lasting = leader.log.term, False
+    leader.handover._get_period_ms = lambda: 20_000
+    delay_messages(
+        cluster, lambda name: name == leader.name and (is_lasting or cluster.loop.time() % 20 < 12)
+    )
+    await asyncio.sleep(90)
+    assert leader.log.is_leader and leader.log.term == term
+    is_lasting = True
+    await asyncio.sleep(24)
+    assert cluster.find_leader(leader).log.term == term + 1
+
+
+@simulate(3)
 async def test_handovers_become_rare_if_leading_makes_any_replica_slow(cluster):
     leader, *_ = await cluster.wait_until_settled()
     term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}

@@ -34,7 +34,7 @@ async def check_faults(cluster):
     cluster.links.heal()
     cluster.links.partition(["aggregator-2"], ["aggregator-0", "aggregator-1"])
     await wait_for_node(cluster, "aggregator-2", "cut_off")
-    await wait_for_node(cluster, "aggregator-0", "active", "cut_off")
+    await wait_for_node(cluster, "aggregator-0", "active")
     cluster.links.partition(["aggregator-1"], cluster.run.manifest.list_replica_names())
     await wait_for_node(cluster, "aggregator-1", "unreachable")
     cluster.links.heal()

@@ -111,6 +111,23 @@ def test_dead_node_is_no_problem_of_the_nodes_that_need_it():
     assert probes.list_problems() == [(NAMES[1], "unreachable", True)]
 
 
+def test_packet_loss_is_attributed_to_the_node_that_the_failing_pairs_share():
+    probes = Probes()
+    for name in NAMES[1:]:
+        probes.record_replies(name, unreachable_peers=NAMES[:1])
+    assert probes.list_problems() == [(NAMES[0], "cut_off", False)]
+    for name in NAMES[2:]:
+        probes.record_replies(name)
+    assert probes.list_problems() == [(NAMES[0], "cut_off", False)]
+
+
+def test_first_failing_pair_is_attributed_to_the_node_with_retransmissions():
+    probes = Probes()
+    probes.observations.record_peer_probe(NAMES[0], probes.build_health(), 0, 210)
+    probes.record_replies(NAMES[1], unreachable_peers=NAMES[:1])
+    assert probes.list_problems() == [(NAMES[0], "cut_off", False)]
+
+
 def test_crash_loop_lasts_until_a_process_stays_up():
     probes = Probes()
     for start_id in (2, 3, 4):

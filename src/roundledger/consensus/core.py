@@ -184,7 +184,7 @@ class Consensus:
         elif isinstance(message, VoteRequest):
             self._handle_vote_request(message, now_ms)
         elif message.term == self.term and message.requester_nonce == self.own.nonce:
-            self._handle_reply(message)
+            self._handle_reply(message, now_ms)
         self._advance_state()
         return True
 
@@ -361,6 +361,7 @@ class Consensus:
         self, leadership: Leadership, is_expired: bool, now_ms: float, elapsed_ms: int
     ) -> None:
         tick_ms = self._settings.heartbeat_interval_ms
+        self.timer.follow_round_trip(leadership.compute_round_trip_ms())
         if leadership.is_predecessor_alive:
             self.timer.back_off()
         has_quorum = self.has_quorum_contact(now_ms)
@@ -407,11 +408,12 @@ class Consensus:
             self._leader_term, self._leader_nonce = self.term, self.own.nonce
             self.timer.restart()
 
-    def _handle_reply(self, reply: VoteReply | AppendReply) -> None:
+    def _handle_reply(self, reply: VoteReply | AppendReply, now_ms: float) -> None:
         role = self.role
         if isinstance(reply, AppendReply):
             if isinstance(role, Leadership):
                 role.handle_reply(reply)
+                role.measure_round_trip(reply, now_ms)
         elif isinstance(role, Candidacy) and reply.is_granted:
             for candidacy in role, role.election:
                 if candidacy and candidacy.is_pre_vote == reply.is_pre_vote:
@@ -477,6 +479,7 @@ class Consensus:
         if not isinstance(self.role, Following):
             self.role = Following(replace(request, entries=()))
             self._leader_term, self._leader_nonce = self.term, leader.nonce
+        self.timer.follow_round_trip(request.round_trip_ms)
         if request.is_predecessor_alive:
             self.timer.back_off()
         if log.hard_state.voted_for is None:

@@ -56,6 +56,8 @@ class Progress:
     # When the latest answered request was sent.
     contact_ms: float = NO_QUORUM
     absence_ms: int = 0
+    # It falls to each lower sample, and rises by 1 per reply, so a brief queue hardly counts.
+    round_trip_ms: int | None = None
     # While it is overdue: the entry that must commit before it is suspended.
     write_test_index: int = 0
     # If it is suspended, it must sync the entries up to this one before it may rejoin.
@@ -179,6 +181,13 @@ class Leadership:
             progress.is_probing = True
             progress.in_flight = ()
 
+    def measure_round_trip(self, reply: AppendReply, now_ms: float) -> None:
+        progress = self.progress[reply.sender.replica_index]
+        sample_ms = max(0, int(now_ms - reply.request_sent_ms))
+        if progress.round_trip_ms is not None:
+            sample_ms = min(sample_ms, progress.round_trip_ms + 1)
+        progress.round_trip_ms = sample_ms
+
     def handle_lost_request(self, replica_index: int, sequence: int) -> None:
         progress = self.progress[replica_index]
         if progress.finish_request(sequence):
@@ -249,6 +258,13 @@ class Leadership:
         values = [progress.contact_ms for progress in self.progress.values()]
         return self._compute_quorum_value(own, now_ms, values)
 
+    def compute_round_trip_ms(self) -> int:
+        """Return the time in which the nearest majority answers, or 0 if that is unknown."""
+        measured = (item.round_trip_ms for item in self.progress.values())
+        values_ms = sorted([0, *(value for value in measured if value is not None)])
+        majority = self._log.membership.majority
+        return values_ms[majority - 1] if len(values_ms) >= majority else 0
+
     def is_confirmed(self, own: Incarnation, sequence: int) -> bool:
         """Return whether a quorum has answered requests numbered `sequence` or later."""
         replies = [progress.reply for progress in self.progress.values()]
@@ -268,7 +284,7 @@ class Leadership:
         if not batches:
             return []
         has_quorum = now_ms - self.compute_contact_ms(own, now_ms) < contact_timeout_ms
-        envelopes = []
+        envelopes, round_trip_ms = [], self.compute_round_trip_ms()
         for replica_index, batch in batches:
             reply = self.progress[replica_index].reply
             request = AppendRequest(
@@ -283,6 +299,7 @@ class Leadership:
                 self._health,
                 self.is_predecessor_alive,
                 self._log.outline.find_rejoin_nonce(batch.previous_index),
+                max(round_trip_ms, self.progress[replica_index].round_trip_ms or 0),
             )
             envelopes.append(Envelope(replica_index, request, batch.entries is None))
         self._health = ()

@@ -123,6 +123,8 @@ class AppendRequest(_PeerMessage, frozen=True):
     # That of the latest `REJOIN` entry up to `previous`. A restored cluster reuses terms, so
     # `previous` alone can match an entry of another history.
     rejoin_nonce: Unsigned | None = None
+    # The leader's measurement, to this follower or to a majority, whichever is longer.
+    round_trip_ms: Unsigned = 0
 
 
 class AppendReply(_PeerMessage, frozen=True):

@@ -9,6 +9,8 @@ MAX_RANDOM_FACTOR = 1.6
 MAX_BACKOFF_FACTOR = 16
 BACKOFF_WINDOW_MS = 10_000
 CONTACT_TIMEOUT_FACTOR = 3
+# An election takes two round trips, and a lost heartbeat delays the next ones by about two.
+ROUND_TRIPS_PER_TIMEOUT = 4
 
 
 class RandomSource(Protocol):
@@ -24,7 +26,9 @@ class ElectionTimer:
     def __init__(self, settings: LogSettings, random: RandomSource) -> None:
         self._settings = settings
         self._random = random
-        self.timeout_ms = settings.election_timeout_ms
+        self.timeout_ms = self._min_timeout_ms = settings.election_timeout_ms
+        # What the pauses of a busy leader need, if that is more than the setting.
+        self.load_timeout_ms = 0
         self._silence_ms = 0
         self._deadline_ms = 0
         self._term_age_ms = BACKOFF_WINDOW_MS
@@ -36,6 +40,15 @@ class ElectionTimer:
     def contact_timeout_ms(self) -> int:
         """How long ago an exchange may have begun and still count as recent contact."""
         return CONTACT_TIMEOUT_FACTOR * self.timeout_ms
+
+    def follow_round_trip(self, round_trip_ms: int) -> None:
+        """Move the lower bound of the timeout, and the timeout unless it has backed off."""
+        configured_ms = self._settings.election_timeout_ms
+        needed_ms = max(ROUND_TRIPS_PER_TIMEOUT * round_trip_ms, self.load_timeout_ms)
+        min_timeout_ms = min(max(configured_ms, needed_ms), MAX_BACKOFF_FACTOR * configured_ms)
+        if self.timeout_ms <= max(self._min_timeout_ms, min_timeout_ms):
+            self.timeout_ms = min_timeout_ms
+        self._min_timeout_ms = min_timeout_ms
 
     def restart(self, extra_ms: int = 0) -> None:
         max_timeout_ms = int(self.timeout_ms * MAX_RANDOM_FACTOR)
@@ -56,7 +69,7 @@ class ElectionTimer:
         self._steady_ms = self._steady_ms + tick_ms if is_steady else 0
         if self._steady_ms >= BACKOFF_WINDOW_MS:
             self._steady_ms = 0
-            self.timeout_ms = max(self.timeout_ms // 2, self._settings.election_timeout_ms)
+            self.timeout_ms = max(self.timeout_ms // 2, self._min_timeout_ms)
         return self._silence_ms >= self._deadline_ms
 
     def record_new_term(self) -> None:

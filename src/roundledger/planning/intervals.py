@@ -21,13 +21,13 @@ def compute_batching_ms(state: LedgerState) -> int:
     return _compute_batching_ms(state.manifest, state.policy, len(state.active_hosts))
 
 
-def scale_timeout_ms(manifest: Manifest, timeout_ms: int) -> int:
+def scale_timeout_ms(manifest: Manifest, timeout_ms: int, host_count: int = 0) -> int:
     """Lengthen a timeout or an interval, up to fourfold, for a large cluster or fleet.
 
     There, a busy leader pauses for longer, and a needless election costs more than a late one.
     Its pauses follow the number of hosts, also where short rounds allow no batching.
     """
-    host_count = manifest.policy.start_host_count
+    host_count = max(host_count, manifest.policy.start_host_count)
     batching_ms = max(
         _compute_batching_ms(manifest, manifest.policy, host_count),
         min(MAX_BATCHING_MS, host_count // HOSTS_PER_BATCHING_MS),

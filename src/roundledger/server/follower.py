@@ -29,6 +29,9 @@ POLL_WAIT_MS = 100
 # each reply, so an overloaded cluster settles on a margin that it can meet.
 MIN_POLL_MARGIN_MS = 200
 MAX_POLL_MARGIN_MS = 6_400
+# The margin also covers this many round trips, whose estimate rises by one step per reply.
+ROUND_TRIPS_PER_MARGIN = 3
+ROUND_TRIP_STEP_MS = 4
 # How long a replica that timed out is tried last.
 TIMEOUT_PENALTY_MS = 3_000
 RETRY_DELAY_MS = 20
@@ -69,6 +72,7 @@ class LedgerFollower:
         self._min_margin_ms = scale_timeout_ms(context.run.manifest, MIN_POLL_MARGIN_MS)
         self._max_staleness_ms = scale_timeout_ms(context.run.manifest, MAX_STALENESS_MS)
         self._poll_margin_ms = self._min_margin_ms
+        self._round_trip_ms = 0
         self._has_snapshot = False
         # Whether the latest answer to a poll came from a ledger that contains the anchor.
         self._is_anchored = False
@@ -186,7 +190,11 @@ class LedgerFollower:
             else:
                 await asyncio.sleep(RETRY_DELAY_MS / 1000)
             return
-        self._poll_margin_ms = max(self._min_margin_ms, self._poll_margin_ms * 31 // 32)
+        # A reply with entries may have waited for them, so this is an upper bound.
+        sample_ms = get_monotonic_ms() - start_ms - (0 if reply.entries else wait_ms)
+        self._round_trip_ms = max(0, min(sample_ms, self._round_trip_ms + ROUND_TRIP_STEP_MS))
+        min_margin_ms = max(self._min_margin_ms, ROUND_TRIPS_PER_MARGIN * self._round_trip_ms)
+        self._poll_margin_ms = max(min_margin_ms, self._poll_margin_ms * 31 // 32)
         self._replica_names.sort(key=lambda other_name: other_name != reply.leader_name)
         self._apply_reply(reply)
         self._problems.clear_problem("ledger_unreadable")

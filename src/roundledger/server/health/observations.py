@@ -1,6 +1,6 @@
 """What one node's probes have shown of the others, and the problems that follow from it."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from statistics import median_low
@@ -18,6 +18,8 @@ LATENCY_SAMPLE_COUNT = 9
 # A node is slow if it exceeds the median node by one of these.
 MAX_EXCESS_LATENCY_MS = 75
 MAX_BENCHMARK_RATIO = 1.7
+# Packet loss fails a node's probes one at a time, so failures count against it for this long.
+FAILURE_MEMORY_MS = 60_000
 
 
 @dataclass
@@ -37,6 +39,8 @@ class _Observation:
 class NodeObservations:
     def __init__(self) -> None:
         self._nodes: dict[str, _Observation] = {}
+        # By node, and then by peer: when a probe between the two last failed while both ran.
+        self._failures_ms: defaultdict[str, dict[str, int]] = defaultdict(dict)
 
     def record_peer_probe(
         self, node_name: str, result: Health | str, start_ms: int, now_ms: int
@@ -53,6 +57,9 @@ class NodeObservations:
                 node.url_failure_count = 0
         node.health, node.failure = result, None
         node.latencies_ms.append(now_ms - start_ms)
+        for peer_name in self._list_lost_peers(node):
+            self._failures_ms[node_name][peer_name] = now_ms
+            self._failures_ms[peer_name][node_name] = now_ms
 
     def record_url_probe(self, node_name: str, result: Health | str) -> None:
         node = self._nodes.get(node_name)
@@ -90,11 +97,8 @@ class NodeObservations:
             yield Problem("unreachable", f"its peer port does not answer: {cause}", 0, True)
             return
         yield from node.health.problems
-        # A node that nobody reaches is that node's problem.
-        if lost_names := set(node.health.unreachable_peers) - set(self.list_unreachable_nodes()):
-            is_disabling = _lacks_group(node.health, manifest)
-            message = f"it cannot reach the running {', '.join(sorted(lost_names))}"
-            yield Problem("cut_off", message, 0, is_disabling)
+        if problem := self._find_cut_off(node_name, node.health, manifest, now_ms):
+            yield problem
         if node.url_failure_count >= MIN_URL_FAILURE_COUNT:
             message = f"neither clients nor replicas reach it at its URL: {node.url_failure}"
             yield Problem("url_unreachable", message, 0, is_disabling=True)
@@ -103,6 +107,48 @@ class NodeObservations:
             yield Problem("not_ready", message, 0, is_disabling=True)
         if slowness := self._describe_slowness(node):
             yield Problem("slow", slowness, 0)
+
+    def _list_lost_peers(self, node: _Observation) -> list[str]:
+        """A node that this one cannot reach either has its own problem."""
+        names = node.health.unreachable_peers if node.health and not node.failure else ()
+        return [name for name in names if name in self._nodes and not self._nodes[name].failure]
+
+    def _find_cut_off(
+        self, node_name: str, health: Health, manifest: Manifest, now_ms: int
+    ) -> Problem | None:
+        lost_names = self._list_lost_peers(self._nodes[node_name])
+        is_disabling = bool(lost_names) and _lacks_group(health, manifest)
+
+        def is_at_fault(peer_name: str) -> bool:
+            return not self._is_likelier_cause(peer_name, node_name, now_ms)
+
+        if is_disabling or any(map(is_at_fault, lost_names)):
+            message = f"it cannot reach the running {', '.join(sorted(lost_names))}"
+            return Problem("cut_off", message, 0, is_disabling)
+        caller_names = [
+            name
+            for name, node in self._nodes.items()
+            if node_name in self._list_lost_peers(node)
+            and self._is_likelier_cause(node_name, name, now_ms)
+        ]
+        if caller_names:
+            return Problem("cut_off", f"{', '.join(sorted(caller_names))} cannot reach it", 0)
+        return None
+
+    def _is_likelier_cause(self, node_name: str, peer_name: str, now_ms: int) -> bool:
+        """Of a failing pair: the node with more failing pairs, or else with retransmissions."""
+        counts = [
+            sum(now_ms - ms < FAILURE_MEMORY_MS for ms in self._failures_ms[name].values())
+            for name in (node_name, peer_name)
+        ]
+        if counts[0] != counts[1]:
+            return counts[0] > counts[1]
+        node_ms, peer_ms = (self._measure_jitter_ms(name) for name in (node_name, peer_name))
+        return node_ms > peer_ms + MAX_EXCESS_LATENCY_MS
+
+    def _measure_jitter_ms(self, node_name: str) -> int:
+        latencies_ms = self._nodes[node_name].latencies_ms
+        return max(latencies_ms, default=0) - min(latencies_ms, default=0)
 
     def _describe_slowness(self, node: _Observation) -> str | None:
         live_nodes = [item for item in self._nodes.values() if not item.failure]

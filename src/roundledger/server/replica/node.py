@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from roundledger.planning.intervals import compute_batching_ms
+from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.invites import GET_INVITE
@@ -60,6 +60,7 @@ from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 # A removal of data takes about 3 bytes for each contribution that read it.
 MAX_ORDER_REQUEST_BYTES = 1024 * 1024
+FLEET_CHECK_INTERVAL_MS = 1_000
 
 
 class Replica:
@@ -106,6 +107,9 @@ class Replica:
             self.service,
             lambda: max(len(self.state.active_hosts), run.manifest.policy.start_host_count),
             min_margin_ms=compute_batching_ms(self.state),
+            get_period_ms=lambda: (
+                0 if self.state.policy.seal_when_complete else self.state.policy.round_ms
+            ),
         )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service, self.state)
@@ -169,6 +173,7 @@ class Replica:
                 self._cluster.forks.report_problems,
                 self._record_origin,
                 self._publish_state,
+                self._follow_fleet_size,
                 self._history.run,
                 self.voided_passes.run,
                 self.applier.run,
@@ -243,6 +248,15 @@ class Replica:
         if not (self._origin.origin and self._origin.is_tracked):
             await self._cluster.role_changes.wait_until(self.log.is_available, None)
             await self._cluster.forks.record_origin()
+
+    async def _follow_fleet_size(self) -> None:
+        """The manifest says only how many hosts a run starts with."""
+        manifest, timeout_ms = self._context.run.manifest, self._settings.log.election_timeout_ms
+        while True:
+            await asyncio.sleep(FLEET_CHECK_INTERVAL_MS / 1000)
+            self.log.expect_pauses(
+                scale_timeout_ms(manifest, timeout_ms, len(self.state.active_hosts))
+            )
 
     async def _publish_state(self) -> None:
         while True:

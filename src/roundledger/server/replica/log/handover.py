@@ -17,6 +17,7 @@ from roundledger.server.replica.log.replicated_log import ReplicatedLog
 PROBE_INTERVAL_MS = 500
 # Consecutive ones. A round's burst of uploads and audits delays any leader for about a second.
 MIN_SLOW_PROBE_COUNT = 3
+MAX_PERIOD_MS = 120_000
 PING_TIMEOUT_MS = 1_000
 SAMPLE_COUNT = 11
 SAMPLE_INTERVAL_MS = 100
@@ -55,7 +56,10 @@ class Handover:
         service: Service,
         count_hosts: Callable[[], int],
         min_margin_ms: int = 0,
+        get_period_ms: Callable[[], int] = int,
     ) -> None:
+        """Load comes in bursts with the period `get_period_ms`, so shorter delays do not count."""
+        self._get_period_ms = get_period_ms
         self._log = log
         self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
         self._transport = transport
@@ -137,7 +141,7 @@ class Handover:
         min_tenure_ms, previous_ms = MIN_TENURE_MS // TENURE_FACTOR, PING_TIMEOUT_MS
         if self._request and self._request.term + 1 == term:
             min_tenure_ms, previous_ms = self._request.min_tenure_ms, self._request.latency_ms
-        slow_count = 0
+        slow_count, fast_ms = 0, start_ms
         while log.is_leader and log.term == term:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
             tenure_ms, max_ms = get_monotonic_ms() - start_ms, self._get_margin_ms()
@@ -145,7 +149,9 @@ class Handover:
                 max_ms = EARLY_MARGIN_COUNT * max_ms + int(LATENCY_FACTOR * previous_ms)
             latency_ms = await self._ping_majority()
             slow_count = slow_count + 1 if latency_ms > self._get_margin_ms() else 0
-            if latency_ms <= max_ms or slow_count < MIN_SLOW_PROBE_COUNT:
+            fast_ms = fast_ms if slow_count else get_monotonic_ms()
+            is_brief = get_monotonic_ms() - fast_ms < min(self._get_period_ms(), MAX_PERIOD_MS)
+            if latency_ms <= max_ms or slow_count < MIN_SLOW_PROBE_COUNT or is_brief:
                 continue
             own_ms, best_ms, best_index = await self._compare_latencies()
             if own_ms > max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms()):

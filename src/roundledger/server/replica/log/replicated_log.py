@@ -119,6 +119,10 @@ class ReplicatedLog(LogView):
             self._flush_core()
         return self.last_index
 
+    def expect_pauses(self, election_timeout_ms: int) -> None:
+        """Raise the election timeout for a fleet that has outgrown the settings."""
+        self._core.timer.load_timeout_ms = election_timeout_ms
+
     def declare_loss(self, loss: DeclaredLoss) -> None:
         self._get_reader()
         self._core.declare_loss(loss)
