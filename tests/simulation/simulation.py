@@ -34,6 +34,7 @@ from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
 from tests.simulation.gateways import SimulatedGateways, draw_gateway_count
 from tests.simulation.loop import SimulatedLoop
+from tests.simulation.mirror import attach_mirror
 from tests.simulation.patching import replace_attribute
 from tests.simulation.related_runs import ScriptedParent
 from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_seed
@@ -88,6 +89,7 @@ class Simulation(SimulatedCluster):
         plans = list(enumerate(configuration.participants))
         self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
         watch_backups(self)
+        attach_mirror(self)
         if (gateway_count := self.replica_settings.gateway_count) is None:
             gateway_count = draw_gateway_count(seed)
         if gateway_count:

@@ -194,7 +194,7 @@ def _build_http_server(
     if config.role is NodeRole.REPLICA:
         from roundledger.server.replica.gateway.pool import GatewayPool
 
-        add_dashboard_routes(server)
+        add_dashboard_routes(server, context.node_urls)
         pool = GatewayPool(
             cast("Replica", node),
             context,

@@ -23,6 +23,7 @@ class GatewaySetup(Message, frozen=True):
     """The standard input of a gateway. Its keys serve only its connection to the replica."""
 
     manifest: SignedManifest
+    node_urls: dict[str, str]
     replica_name: str
     replica_address: str
     replica_key: PublicKey

@@ -209,6 +209,7 @@ class GatewayPool:
             )
         return control.GatewaySetup(
             manifest=self._context.run.signed_manifest,
+            node_urls=self._context.node_urls,
             replica_name=self._node_name,
             replica_address=address,
             replica_key=self._identity.key.public_key,

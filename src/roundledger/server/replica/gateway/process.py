@@ -89,7 +89,7 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
     server = HttpServer(gateway.service, setup.http_settings, run.run_id, find_key)
     server.add_page("/metrics", fetch_metrics)
     server.add_page(OPENAPI_PATH, build_openapi_page)
-    add_dashboard_routes(server)
+    add_dashboard_routes(server, setup.node_urls)
     certificate, watchers, reload_requested = None, [], asyncio.Event()
     if setup.certificate:
         certificate = _load_certificate(setup.certificate)
