@@ -7,6 +7,7 @@ program is synthetic, and no history is checked. Readers are left out, and the o
 
 import argparse
 import asyncio
+import gc
 import json
 from collections import Counter
 from pathlib import Path
@@ -172,6 +173,7 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--seed", type=int)
     arguments = parser.parse_args()
+    gc.set_threshold(1_000_000)
     load = SimulatedLoad(read_scenario(arguments.scenario, seed=arguments.seed))
     print(json.dumps(load.cluster.loop.run(load.run())))
 

@@ -175,7 +175,7 @@ async def _fetch_verdict(
     if header.executor_index in liar_indexes:
         return False
     finding = await _fetch_finding(context, header)
-    return None if finding in (None, Finding.VARYING) else finding is Finding.CORRECT
+    return finding is Finding.CORRECT if finding in (Finding.CORRECT, Finding.FALSE) else None
 
 
 async def _fetch_finding(context: ParticipantContext, header: Header) -> Finding | None:

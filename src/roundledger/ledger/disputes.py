@@ -22,6 +22,7 @@ from roundledger.ledger.state import (
     RejectedCommandError,
 )
 from roundledger.ledger.takedowns import has_removed_data
+from roundledger.protocol.amendments import hash_training, select_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
@@ -119,6 +120,12 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         for dispute in state.disputes
         if dispute.challenge.body.challenger_index == challenger
     ]
+    training = select_training(state.training_amendments, round_number)
+    if command.challenge.exclusions_digest != hash_training(training):
+        # An auditor that executed other steps, as an earlier release does, would be convicted.
+        raise RejectedCommandError(
+            f"the challenge does not name the training of round {round_number}"
+        )
     if challenger not in state.active_auditors:
         raise RejectedCommandError(f"participant {challenger} is not an active auditor")
     if challenger == header.executor_index:
@@ -267,7 +274,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("fraud_proofs do not settle the header without a re-execution")
     completes_audit = verdict.reexecution is not None and any(
         audit_hooks.has_pending_audit(state, contribution)
-        or (contribution.strike_index and contribution.finding is None)
+        or (contribution.strike_index and contribution.finding in (None, Finding.PRESUMED_FALSE))
         for contribution in _list_contributions(state, header)
     )
     completes_audit |= verdict.reexecution is not None and (

@@ -244,6 +244,7 @@ Command = (
     | RequestFinalAudits
     | RecordReport
     | RecordClosing
+    | PresumeFakes
 )
 
 

@@ -29,7 +29,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import ExcludeData
+from roundledger.protocol.orders import AmendTraining, ExcludeData
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.bases import RoundBases, describe_bases
@@ -187,8 +187,10 @@ class SpanJob(Struct, frozen=True, tag=True):
                 yield replace(
                     event, amended_schedules=tuple(state.list_schedules(state.final_round))
                 )
-            case entries.ApplyOrder(order) if isinstance(order.body.action, ExcludeData):
-                yield DataExcluded(Amendments(state.exclusions))
+            case entries.ApplyOrder(order) if isinstance(
+                order.body.action, ExcludeData | AmendTraining
+            ):
+                yield DataExcluded(state.amendments)
             case entries.RecordEquivocation():
                 yield EquivocationLogged()
             case entries.OpenDispute(challenge, final_slot) if final_slot:

@@ -130,6 +130,10 @@ class LedgerInterpreter:
             case entries.RecordVariation(signed_header):
                 timeline.variations.append(Variation(log_index, signed_header.body.slot))
                 self._rollbacks.strike_varying_slot(signed_header.body, log_index)
+            case entries.PresumeFakes(selection):
+                if timeline.revision_2_index > log_index:
+                    self._report_stale_entry(Check.HONEST_WORK_KEPT, "revision 2 does not apply")
+                self._rollbacks.presume_fakes(selection.contribution_ids)
             case entries.Finalize(seal_index):
                 self._finalize_round(seal_index)
 

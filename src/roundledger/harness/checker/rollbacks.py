@@ -1,6 +1,6 @@
 """What convictions and proved fakes remove from the lineage, and the invariant of P4."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 
 from roundledger.harness.checker.inputs import GroundTruth
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
@@ -44,12 +44,21 @@ class RollbackRules:
         for varying in self._timeline.list_slot_headers(slot):
             self.taint_bases(varying)
 
+    def presume_fakes(self, contribution_ids: Iterable[int]) -> None:
+        """Only struck work that no referee has settled can be presumed false."""
+        for accepted in filter(None, map(self._timeline.find_contribution, contribution_ids)):
+            if accepted.is_struck and not accepted.is_judged:
+                accepted.is_presumed_false = True
+                self._taint_influenced_bases(accepted)
+
     def taint_bases(self, fake: Header) -> None:
-        """Taint the first later base that was set while `fake` filled its slot, and all after."""
-        timeline, round_number = self._timeline, fake.slot.round_number
-        if round_number <= timeline.states[-1].final.round_number:
-            return
-        for accepted in timeline.list_acceptances(fake):
+        for accepted in self._timeline.list_acceptances(fake):
+            self._taint_influenced_bases(accepted)
+
+    def _taint_influenced_bases(self, accepted: AcceptedHeader) -> None:
+        """Taint the first later base that was set while it filled its slot, and all after."""
+        timeline, round_number = self._timeline, accepted.header.slot.round_number
+        if round_number > timeline.states[-1].final.round_number:
             for attempt in timeline.lineage[round_number + 1 :]:
                 if accepted.accept_index < attempt.open_index < accepted.removal_index:
                     self._first_tainted_round = min(self._first_tainted_round, attempt.round_number)
@@ -76,7 +85,10 @@ class RollbackRules:
         timeline = self._timeline
         if timeline.run.manifest.format_version > 1:
             for accepted in timeline.iterate_round_contributions(attempt.round_number):
-                if accepted.is_struck and accepted.header not in timeline.judged_headers:
+                is_settled = (
+                    accepted.is_presumed_false or accepted.header in timeline.judged_headers
+                )
+                if accepted.is_struck and not is_settled:
                     host_index: int = accepted.header.slot.host_index
                     message = f"no referee checked the struck slot of host {host_index}"
                     yield Violation(Check.CLEAN_LINEAGE, message)
@@ -94,7 +106,9 @@ class RollbackRules:
             final = timeline.attempts[ancestor.round_number][-1]
             for host_index, accepted in ancestor.slots.items():
                 is_removed = final.find_header(host_index, NEVER) != accepted.header
-                if is_removed and self._truth.is_fake(accepted.header):
+                if accepted.is_presumed_false or (
+                    is_removed and self._truth.is_fake(accepted.header)
+                ):
                     fake = f"host {host_index} in round {ancestor.round_number}"
                     yield Violation(Check.CLEAN_LINEAGE, f"it rests on the removed fake of {fake}")
 

@@ -26,6 +26,10 @@ class AcceptedHeader:
     # The entry that struck it, or that reopened its round on another base.
     removal_index: int = NEVER
     is_struck: bool = False
+    # A referee re-executed its slot after its acceptance.
+    is_judged: bool = False
+    # It was struck, and then tainted the later bases without a re-execution.
+    is_presumed_false: bool = False
     # In version 2: (auditor index, kind) of each logged draw.
     draws: tuple[tuple[int, DrawKind], ...] = ()
     # (log index, auditor index) of each logged pass. The referee has auditor index None.

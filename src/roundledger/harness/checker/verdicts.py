@@ -171,6 +171,8 @@ class VerdictRules:
         self._audits.unchecked_winners.pop(header, None)
         self._challenges.pop(header, None)
         self._timeline.judged_headers.add(header)
+        for accepted in self._timeline.list_acceptances(header):
+            accepted.is_judged = True
 
     def _add_advisory(self, fake: Header, log_index: int) -> None:
         advisories, slot = self._timeline.advisories, fake.slot

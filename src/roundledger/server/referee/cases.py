@@ -1,16 +1,18 @@
 """The headers on which the ledger awaits a verdict, in the referee's order of priority."""
 
 from collections.abc import Iterable, Iterator
+from enum import Enum, auto
 from itertools import chain, islice
 from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
-from roundledger.ledger.audits.pardons import list_replayable_records
-from roundledger.ledger.duties import list_struck_checks
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.audits.hooks import has_pending_audit
+from roundledger.ledger.audits.pardons import PROBATION_CONTRIBUTION_COUNT, list_replayable_records
+from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
+from roundledger.server.referee.struck_work import list_presumed_headers, list_unchecked_work
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
@@ -30,25 +32,60 @@ class Case(NamedTuple):
         return self.header.body.slot
 
 
+class _Urgency(Enum):
+    UNDECIDED = auto()
+    HOLDS_ROUNDS = auto()
+    HOLDS_NOTHING = auto()
+
+
+class Share(NamedTuple):
+    """The part of equally urgent cases with which one of several referees starts."""
+
+    position: int = 0
+    referee_count: int = 1
+
+    def order_cases(self, cases: Iterable[Case]) -> list[Case]:
+        def is_foreign(case: Case) -> bool:
+            number = case.slot.round_number + case.slot.host_index
+            return number % self.referee_count != self.position
+
+        return sorted(cases, key=is_foreign)
+
+
+WHOLE_SHARE = Share()
+
+
 def list_cases(
-    state: LedgerState, suspected: Iterable[Case] = (), hinted: Iterable[Case] = ()
+    state: LedgerState,
+    suspected: Iterable[Case] = (),
+    hinted: Iterable[Case] = (),
+    share: Share = WHOLE_SHARE,
 ) -> list[Case]:
-    """Put first what is most likely a fake on which hosts are training.
+    """Put first what is most likely a fake on which hosts are training, then what holds finality.
 
     A key's false challenges then cannot delay a verdict that matters. `suspected` are the slots of
     equivocations. They hold finality, unlike `hinted` and the rechecks of final rounds.
     """
-    struck = [
-        (item.has_pass, Case(item.header, item.stripe_weights))
-        for item in list_struck_checks(state)
-    ]
-    disputed = [
-        (
-            dispute.challenge.body.challenger_index in state.convictions,
-            Case(dispute.challenge.body.header, dispute.stripe_weights),
-        )
-        for dispute in state.disputes
-    ]
+
+    def build_case(header: SignedHeader) -> Case:
+        return Case(header, state.get_stripe_weights(header.body))
+
+    struck = list_unchecked_work(state)
+    influential = [item for item in struck if item.influenced_round]
+    disputed: dict[_Urgency, list[Case]] = {urgency: [] for urgency in _Urgency}
+    for dispute in state.disputes:
+        case = Case(dispute.challenge.body.header, dispute.stripe_weights)
+        disputed[_rank_dispute(state, dispute)].append(case)
+    passed = (build_case(item.header) for item in influential if item.has_pass)
+    urgent_groups = (
+        (build_case(item.header) for item in influential if not item.has_pass),
+        disputed[_Urgency.UNDECIDED],
+        map(build_case, _iterate_first_probation_work(state)),
+        disputed[_Urgency.HOLDS_ROUNDS],
+        sorted(passed, key=lambda case: case.slot.round_number),
+        disputed[_Urgency.HOLDS_NOTHING],
+        (build_case(item.header) for item in struck),
+    )
     replayable = (
         Case(item.signed_header, round_.base.stripe_weights)
         for round_ in state.open_rounds
@@ -64,17 +101,35 @@ def list_cases(
                 yield Case(task.header, task.stripe_weights)
 
     cases = chain(
-        (case for has_pass, case in struck if not has_pass),
-        (case for is_discredited, case in disputed if not is_discredited),
-        (case for _, case in (*disputed, *struck)),
+        *map(share.order_cases, urgent_groups),
         replayable,
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
         suspected,
         hinted,
+        share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
     )
     return list(dict.fromkeys(cases))
+
+
+def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:
+    """One verdict convicts a faulty key, so its other disputes cannot delay those of the next."""
+    if dispute.header.executor_index in state.convictions:
+        has_passer = any(index not in state.convictions for index in dispute.auditor_indexes)
+        return _Urgency.HOLDS_ROUNDS if has_passer else _Urgency.HOLDS_NOTHING
+    is_discredited = dispute.challenge.body.challenger_index in state.convictions
+    return _Urgency.HOLDS_ROUNDS if is_discredited else _Urgency.UNDECIDED
+
+
+def _iterate_first_probation_work(state: LedgerState) -> Iterator[SignedHeader]:
+    """A machine that is still faulty is then convicted before hosts train on its update."""
+    for index in filter(state.audits.is_on_probation, state.audits.probations):
+        if state.participants[index].audits.probation_count == PROBATION_CONTRIBUTION_COUNT - 1:
+            for round_ in state.rounds.values():
+                item = round_.find_contribution(index)
+                if item and not item.is_reexecuted and has_pending_audit(state, item):
+                    yield item.signed_header
 
 
 def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:

@@ -193,9 +193,7 @@ class Evaluator:
 
     def refresh_exclusions(self) -> None:
         state = self._get_state()
-        self.resources.exclusions.observe_ledger(
-            Amendments(state.exclusions), state.last_opened_round
-        )
+        self.resources.exclusions.observe_ledger(state.amendments, state.last_opened_round)
 
     async def _run_trial(
         self, slot: Slot, weights: Weights, dataset: Dataset, confirmation_count: int

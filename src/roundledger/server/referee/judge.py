@@ -19,7 +19,13 @@ from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.entries import Command, RecordEquivocation, RecordVariation, RecordVerdict
+from roundledger.protocol.entries import (
+    Command,
+    PresumeFakes,
+    RecordEquivocation,
+    RecordVariation,
+    RecordVerdict,
+)
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.replies import UnavailableError
@@ -157,7 +163,7 @@ class Judge:
     async def settle_suspicion(self, proof: EquivocationProof) -> None:
         """Convict the executor, unless the slot's result varies here too."""
         if not (stripe_weights := await self._fetch_base_weights(proof.first.body.slot)):
-            await self._propose_command(build_untried_command(self._follower.state, proof))
+            await self.propose_command(build_untried_command(self._follower.state, proof))
             return
         case = Case(proof.first, stripe_weights)
         try:
@@ -165,7 +171,7 @@ class Judge:
         except NoResultError as error:
             await self._record_variation(case, error)
             return
-        await self._propose_command(RecordEquivocation(proof))
+        await self.propose_command(RecordEquivocation(proof))
 
     async def _fetch_base_weights(self, slot: Slot) -> tuple[Digest, ...] | None:
         """Return None if nobody can execute `slot`, as when its round never had that base."""
@@ -218,8 +224,10 @@ class Judge:
     async def _obtain_results(self, case: Case) -> list[SlotResult]:
         """Return at least two equal results that share no memory."""
         claimed_result = get_claimed_result(case.header.body)
-        is_contested = case.header.body.executor_index in self._follower.state.convictions
-        if not (is_contested or self._count_convictions(Verdict(case.header, (), claimed_result))):
+        if not (
+            self._is_suspect(case.header.body)
+            or self._count_convictions(Verdict(case.header, (), claimed_result))
+        ):
             # The executor's own execution confirms a result that convicts nobody.
             with suppress(ExecutionFailedError):  # The trials below tell whose fault it is.
                 execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
@@ -228,6 +236,14 @@ class Judge:
                 if result == claimed_result and not self._count_convictions(verdict):
                     return [result, claimed_result]
         return await self._evaluator.confirm_result(case)
+
+    def _is_suspect(self, header: Header) -> bool:
+        """Work that an auditor has passed is probably correct, so one execution settles it."""
+        state = self._follower.state
+        round_ = state.rounds.get(header.slot.round_number)
+        records = round_.list_records(header.slot.host_index) if round_ else []
+        has_pass = any(item.is_reexecuted for item in records if item.header == header)
+        return header.executor_index in state.convictions and not has_pass
 
     def _list_correct_parties(self, header: Header, result: SlotResult) -> list[int]:
         challenges = [item.challenge.body for item in self._follower.state.list_disputes(header)]
@@ -241,21 +257,21 @@ class Judge:
     async def _record_variation(self, case: Case, error: NoResultError) -> None:
         await self.guard.permit_convictions(self._follower.state, 0)
         self._problems.report_problem("varying_result", f"{error}; the slot is struck")
-        await self._propose_command(RecordVariation(case.header))
+        await self.propose_command(RecordVariation(case.header))
 
     async def _propose_verdict(self, verdict: Verdict) -> None:
         claimed_result = get_claimed_result(verdict.header.body)
         if verdict.reexecution == claimed_result and not self._count_convictions(verdict):
-            await self._propose_command(RecordVerdict(verdict))
+            await self.propose_command(RecordVerdict(verdict))
             return
         # One at a time, so that the guard counts the convictions of the previous verdict.
         async with self._conviction_lock:
             conviction_count = self._count_convictions(verdict)
             await self.guard.permit_convictions(self._follower.state, conviction_count)
-            await self._propose_command(RecordVerdict(verdict))
+            await self.propose_command(RecordVerdict(verdict))
 
-    async def _propose_command(
-        self, command: RecordVerdict | RecordVariation | RecordEquivocation
+    async def propose_command(
+        self, command: RecordVerdict | RecordVariation | RecordEquivocation | PresumeFakes
     ) -> None:
         """Retry through a failover, which must not cost another execution."""
         reply = await retry_until_success(

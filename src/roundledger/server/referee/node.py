@@ -27,7 +27,7 @@ from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.draws import Recheck, RequestRechecks
-from roundledger.protocol.entries import Commit
+from roundledger.protocol.entries import Commit, PresumeFakes, StruckSelection
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
@@ -37,7 +37,7 @@ from roundledger.server.follower import LedgerFollower
 from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME
 from roundledger.server.node import NodeContext
 from roundledger.server.probed_disk import create_probed_disk
-from roundledger.server.referee.cases import Case, list_cases
+from roundledger.server.referee.cases import Case, Share, list_cases
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.fake_reports import FakeReports
@@ -46,6 +46,7 @@ from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
 from roundledger.server.referee.reference_search import ReferenceSearch
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.referee.struck_work import list_unchecked_work, select_presumed_work
 from roundledger.server.referee.suspect_cases import SuspectCases
 from roundledger.training.execution import Execution, ExecutionFailedError
 
@@ -70,6 +71,7 @@ class Referee:
         self._problems = context.problems
         self._settings = settings
         self._node_urls = context.node_urls
+        self._name = NodeRole.REFEREE.format_name(context.node_index)
         self._preceding_names = list(map(NodeRole.REFEREE.format_name, range(context.node_index)))
         self._standby_step_ms = settings.standby_delay_ms
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
@@ -129,6 +131,10 @@ class Referee:
         """A referee that the owner has removed delays nobody."""
         return self._standby_step_ms * len(self._node_urls.keys() & self._preceding_names)
 
+    def _get_share(self) -> Share:
+        names = sorted({self._name, *NodeRole.REFEREE.select_names(self._node_urls)})
+        return Share(names.index(self._name), len(names))
+
     def _confirm_ledger_at_commit(self, outcome: Outcome) -> None:
         """Only the aggregators can judge a ledger's history, and a commit needs their consent."""
         if isinstance(outcome.command, Commit):
@@ -175,7 +181,7 @@ class Referee:
             suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
             cases = [
                 *self._suspect_cases,
-                *list_cases(self.state, suspected, self._hints.list_cases()),
+                *list_cases(self.state, suspected, self._hints.list_cases(), self._get_share()),
             ]
             self._evaluator.order_cases(self._reports.append_case(cases))
             self._confirmer.round_ms = self.state.policy.round_ms
@@ -207,7 +213,19 @@ class Referee:
             )
         if order := self._judge.guard.find_confirmation(self.state):
             jobs[order] = partial(self._repeat_job, self._settle_false_references)
+        if command := self._plan_presumption():
+            jobs[command] = partial(self._repeat_job, partial(self._judge.propose_command, command))
         return jobs
+
+    def _plan_presumption(self) -> PresumeFakes | None:
+        execution_ms = 1000 * self.engine.estimate_speed().contribution_seconds
+        lane_count = self._settings.max_reexecutions * self._get_share().referee_count
+        unchecked = list_unchecked_work(self.state)
+        selected = select_presumed_work(self.state, unchecked, execution_ms, lane_count)
+        contribution_ids = tuple(item.contribution_id for item in selected)
+        return (
+            PresumeFakes(StruckSelection(contribution_ids=contribution_ids)) if selected else None
+        )
 
     async def _get_instance(self, request: Empty) -> RefereeInstanceReply:
         return RefereeInstanceReply(self.state.position, self._judge.guard.confirmation.instance)

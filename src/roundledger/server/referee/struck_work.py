@@ -1,0 +1,96 @@
+"""Which struck contributions the referee re-executes, and which it has treated as fakes instead.
+
+Waiting for a check costs finality, and presuming a fake costs the recomputation of every later
+round, which all struck work shares. See journal/presumed-fakes.md.
+"""
+
+from typing import NamedTuple
+
+from roundledger.ledger.audits.hooks import list_liable_auditors
+from roundledger.ledger.bases import find_first_influenced_round
+from roundledger.ledger.duties import list_struck_checks
+from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.history import Finding
+from roundledger.protocol.identifiers import ContributionId, RoundNumber
+
+# A check that takes less than this share of a round is cheaper than any recomputation.
+MIN_CHECK_ROUND_FRACTION = 1 / 20
+# From this many round lengths of queued work on, the presumptions that cost little are made.
+BUSY_ROUND_COUNT = 1
+# The queue may last one challenge window, and at least this many round lengths.
+MIN_QUEUE_ROUND_COUNT = 4
+# A longer one is cut to this share, so that the next convictions fit without a recomputation.
+KEPT_QUEUE_FRACTION = 1 / 2
+
+
+class StruckWork(NamedTuple):
+    contribution_id: ContributionId
+    header: SignedHeader
+    has_pass: bool
+    # Its executor lost a game about it.
+    has_fraud_proof: bool
+    # The first round that a fake would taint. None: no base that is still in use rests on it.
+    influenced_round: RoundNumber | None
+
+
+def list_unchecked_work(state: LedgerState) -> list[StruckWork]:
+    """Keep the order of `list_struck_checks`."""
+    records = {
+        item.header: item
+        for round_ in state.rounds.values()
+        for item in round_.struck.values()
+        if item.finding is None
+    }
+    return [_describe_work(state, records[item.header.body]) for item in list_struck_checks(state)]
+
+
+def _describe_work(state: LedgerState, item: Contribution) -> StruckWork:
+    number = find_first_influenced_round(state, item)
+    return StruckWork(
+        item.contribution_id,
+        item.signed_header,
+        item.is_reexecuted,
+        bool(item.unconfirmed_challenges),
+        None if number is None or state.rounds[number].base.is_tainted else number,
+    )
+
+
+def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
+    """Return those whose re-execution could still convict a passer or a challenger."""
+    return [
+        item.signed_header
+        for round_ in state.rounds.values()
+        for item in round_.struck.values()
+        if item.finding is Finding.PRESUMED_FALSE
+        and (item.unconfirmed_challenges or list_liable_auditors(state, item))
+    ]
+
+
+def select_presumed_work(
+    state: LedgerState, unchecked: list[StruckWork], execution_ms: float, lane_count: int
+) -> list[StruckWork]:
+    """`lane_count` executions run at once on all referees together, each in `execution_ms`."""
+    round_ms, check_ms = state.policy.round_ms, execution_ms / lane_count
+    if not state.rules.presumes_fakes or execution_ms < MIN_CHECK_ROUND_FRACTION * round_ms:
+        return []
+    is_busy = (len(unchecked) + len(state.disputes)) * check_ms > BUSY_ROUND_COUNT * round_ms
+    selected = [item for item in unchecked if _is_cheap(state, item, is_busy)]
+    first_round = min(filter(None, (item.influenced_round for item in selected)), default=None)
+    # By the round that they would taint: the checks that the selection leaves necessary.
+    numbers = sorted(filter(None, (item.influenced_round for item in unchecked)))
+    numbers = [number for number in numbers if not first_round or number < first_round]
+    max_queue_ms = max(state.policy.window_ms, MIN_QUEUE_ROUND_COUNT * round_ms)
+    if len(numbers) * check_ms > max_queue_ms:
+        first_round = numbers[int(KEPT_QUEUE_FRACTION * max_queue_ms / check_ms)]
+    if first_round is None:
+        return selected
+    return [item for item in unchecked if (item.influenced_round or first_round) >= first_round]
+
+
+def _is_cheap(state: LedgerState, item: StruckWork, is_busy: bool) -> bool:
+    """Return whether the presumption recomputes nothing, or what a check probably would too."""
+    if item.influenced_round is None:
+        return is_busy
+    restarts_only = item.influenced_round == state.last_opened_round and not item.has_pass
+    return item.has_fraud_proof or (is_busy and restarts_only)
