@@ -47,14 +47,16 @@ class _EquivocatingRunner(RunnerWrapper):
         super().__init__(context)
         self.behavior = behavior
         self.run = context.resources.run
-        program = corrupt_operation(context.resources.program, step_index=0, operation_index=0)
-        self.faulty = ProgramRunner(program, context.pool)
 
     async def execute_slot(self, slot, weights, dataset):
         if self.behavior.includes_round(slot.round_number):
-            fake = await self.faulty.execute_slot(slot, weights, dataset)
+            program = self.context.resources.program.amend_training(dataset.training)
+            faulty = ProgramRunner(corrupt_operation(program, 0, 0), self.context.pool)
+            fake = await faulty.execute_slot(slot, weights, dataset)
             header = build_header(self.run.run_id, slot, self.context.participant_index, fake)
-            signed_header = self.context.signing_key.sign(self.run.run_id, header)
+            known = self.context.resources.exclusions.amendments
+            digest = known.select_round(slot.round_number).compute_named_digest()
+            signed_header = self.context.signing_key.sign(self.run.run_id, header, digest)
             tree = MerkleTree(fake.stripe_digests)
             for index, payload in enumerate(fake.stripe_payloads):
                 upload = StripeUpload(signed_header, tree.build_proof(index), memoryview(payload))

@@ -27,7 +27,9 @@ class SimulatedConfirmer:
         return execution.compute_result(self.run_id, slot)
 
     async def verify_proof(self, program, proof, key):
-        await asyncio.to_thread(verify_fraud_proof, self.run_id, program, proof, key)
+        await asyncio.to_thread(
+            verify_fraud_proof, self.run_id, program, proof, key, program.training
+        )
 
     async def discard_state(self):
         pass

@@ -1,10 +1,11 @@
-"""Takedowns, withdrawals and probations. They are scheduled like faults."""
+"""Takedowns, amended training, withdrawals and probations. They are scheduled like faults."""
 
 from contextlib import suppress
 
-from roundledger.protocol.amendments import Amendments
+from roundledger.protocol.amendments import Amendments, TrainingChange
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.orders import (
+    AmendTraining,
     ExcludeData,
     InviteSelection,
     Probation,
@@ -53,13 +54,23 @@ async def take_data_down(injector):
         return
     if state.exclusions and state.exclusions[-1].first_round <= state.final_round + 1:
         slots = [item.header.slot for item in timeline.contributions]
-        name, action = "removal", build_removal(keyed_run, state.exclusions, slots)
+        name, action = (
+            "removal",
+            build_removal(keyed_run, state.exclusions, slots, state.training_amendments),
+        )
     else:
         name, action = "exclusion", build_exclusion(keyed_run, injector.random.randrange(4))
     # The referee may still need the data, or another exclusion may have overtaken the order.
     with suppress(InvalidRequestError):
         await simulation.submit_order(action)
         injector.record_fault(name, action)
+
+
+async def amend_training(injector):
+    if injector.simulation.monitor.state.rules.amends_training:
+        action = AmendTraining(TrainingChange(local_steps=injector.random.randint(2, 5)))
+        injector.record_fault("training_amendment", action)
+        await injector.simulation.submit_order(action)
 
 
 async def withdraw_rounds(injector):

@@ -36,6 +36,7 @@ def _apply_run_file(directory: Path, command: str, output: Path | None, as_json:
     from roundledger.owner.fixed_settings import check_fixed_settings
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.orders import AmendTraining
     from roundledger.storage.settings_files import read_settings
 
     owner = Owner(directory)
@@ -44,6 +45,9 @@ def _apply_run_file(directory: Path, command: str, output: Path | None, as_json:
     if command == "schedule":
         settings.check_schedule(owner.run.manifest.initial_step_count)
     action = amendments.build_amendments(settings)[command]
+    warnings = []
+    if isinstance(action, AmendTraining):
+        warnings = amendments.check_training_change(owner.run, action)
     prepare_signing(owner, output)
 
     async def compare_with_ledger(session: "Session") -> list[str]:
@@ -55,7 +59,7 @@ def _apply_run_file(directory: Path, command: str, output: Path | None, as_json:
     if not output:
         notes = query_cluster(owner.directory, compare_with_ledger)
     sign_or_issue(owner, action, output, as_json)
-    print_notes(*notes)
+    print_notes(*notes, *warnings)
 
 
 @app.command("audit-policy")
@@ -80,6 +84,14 @@ def amend_timing(
 ) -> None:
     """Apply the round length, the window and the timeouts of run.toml."""
     _apply_run_file(directory, "timing", output, as_json)
+
+
+@app.command("training")
+def amend_training(
+    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
+) -> None:
+    """Apply local_steps of run.toml to rounds that have not opened."""
+    _apply_run_file(directory, "training", output, as_json)
 
 
 @app.command("add-referee")

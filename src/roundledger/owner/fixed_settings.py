@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.settings import RunSettings
+from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Manifest
 from roundledger.protocol.orders import AmendTiming
@@ -45,6 +46,8 @@ def _iterate_fixed_values(
             recipe.weight_decay_ppm / MILLION,
         )
     for name, value in training.program_settings.items():
+        if name == LOCAL_STEPS and manifest.rules.allows_amendments:
+            continue
         signed_value = recipe.program.settings.get(name)
         if signed_value is None:  # Only then does an amendment need the run's plug-in.
             setting = find_program_class(recipe.program.name).SETTINGS.get(name)

@@ -9,9 +9,16 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.orders import describe_order
 from roundledger.owner.settings import AuditSettings, RunSettings, ScheduleSettings
+from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.orders import AmendAuditPolicy, AmendSchedule, AmendTiming, Order
+from roundledger.protocol.orders import (
+    AmendAuditPolicy,
+    AmendSchedule,
+    AmendTiming,
+    AmendTraining,
+    Order,
+)
 from roundledger.protocol.recipe import LICENSE_NAME
 from roundledger.protocol.signatures import Signed
 from roundledger.training.dataset import PartialDataset
@@ -29,6 +36,11 @@ def _apply_round_fields(settings: RunSettings, values: dict[str, object]) -> Run
     return settings
 
 
+def _set_local_steps(settings: RunSettings, local_steps: int) -> RunSettings:
+    values = settings.training.program_settings | {LOCAL_STEPS: local_steps}
+    return replace(settings, training=replace(settings.training, program_settings=values))
+
+
 def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
     match order.action:
         case AmendAuditPolicy(policy):
@@ -36,6 +48,8 @@ def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
         case AmendSchedule(schedule):
             table = ScheduleSettings.from_schedule(schedule)
             return replace(settings, training=replace(settings.training, schedule=table))
+        case AmendTraining(change):
+            return _set_local_steps(settings, change.local_steps)
         case AmendTiming() as timing:
             return _apply_round_fields(settings, asdict(timing))
     return settings
@@ -54,6 +68,8 @@ def apply_signed_terms(
         parent_order_count=orders[-1].body.sequence_number if orders else 0,
     )
     settings = _apply_round_fields(settings, values | {"start_host_count": 1})
+    if LOCAL_STEPS in settings.training.program_settings.keys() & manifest.recipe.program.settings:
+        settings = _set_local_steps(settings, manifest.recipe.program.settings[LOCAL_STEPS])
     for order in orders:
         settings = _apply_order(settings, order.body)
     return settings
@@ -62,7 +78,8 @@ def apply_signed_terms(
 def _get_amendable_values(settings: RunSettings) -> dict[str, object]:
     policy = settings.build_policy()
     timing = {name: getattr(policy, name) for name in AmendTiming.__struct_fields__}
-    return timing | asdict(settings.audits) | asdict(settings.training.schedule)
+    steps = {LOCAL_STEPS: settings.training.program_settings.get(LOCAL_STEPS)}
+    return timing | steps | asdict(settings.audits) | asdict(settings.training.schedule)
 
 
 def check_later_amendments(

@@ -12,7 +12,6 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.takedowns import (
     ChunkRange,
-    Exclusion,
     contains_chunk,
     count_kept_chunks,
     merge_exclusions,
@@ -87,12 +86,6 @@ def apply_amendments(
         return dataset
     chunk_map = ChunkMap(amendments, slot.round_number)
     return chunk_map.build_view(dataset, chunk_map.list_ranges(program, slot))
-
-
-def apply_exclusions(
-    program: Program, slot: Slot, dataset: Dataset, exclusions: Sequence[Exclusion]
-) -> Dataset:
-    return apply_amendments(program, slot, dataset, Amendments(tuple(exclusions)))
 
 
 def reads_chunks(

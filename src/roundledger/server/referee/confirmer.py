@@ -74,16 +74,19 @@ class ProcessConfirmer:
     async def execute_slot(
         self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, worker_index: int
     ) -> SlotResult:
-        byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
+        amended = program.amend_training(dataset.training)
+        byte_ranges = amended.get_data_ranges(slot.round_number, slot.host_index)
         chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
         exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
-        task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks, exclusions)
+        task = ExecuteSlot(
+            self._run_id, slot, weights.stripe_digests, chunks, exclusions, dataset.training
+        )
         stripes = weights.get_stripes() if program.reads_weights else ()
         digests = await self._call_worker(task, map(serialize_value, stripes), worker_index)
         return SlotResult(*digests)
 
     async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None:
-        await self._call_worker(VerifyProof(self._run_id, proof, key))
+        await self._call_worker(VerifyProof(self._run_id, proof, key, program.training))
 
     async def discard_state(self) -> None:
         while self._idle_workers:

@@ -16,6 +16,7 @@ from roundledger.ledger.authentication import get_public_key, iterate_signed_sta
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
 from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
+from roundledger.protocol.amendments import select_training
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
@@ -196,7 +197,12 @@ class Judge:
         return min(default_ms, MAX_PROMPT_GAME_MS)
 
     async def _obtain_proofs(self, challenge: Challenge) -> Game:
-        run, header, program = self._run, challenge.header.body, self._evaluator.resources.program
+        run, header = self._run, challenge.header.body
+        # A claim names its training, so a wrong one here gives no valid proof.
+        training = select_training(
+            self._follower.state.training_amendments, header.slot.round_number
+        )
+        program = self._evaluator.resources.program.amend_training(training)
         public_keys = {
             index: get_public_key(self._follower.state, index)
             for index in (header.executor_index, challenge.challenger_index)

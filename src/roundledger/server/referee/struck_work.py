@@ -92,5 +92,8 @@ def _is_cheap(state: LedgerState, item: StruckWork, is_busy: bool) -> bool:
     """Return whether the presumption recomputes nothing, or what a check probably would too."""
     if item.influenced_round is None:
         return is_busy
-    restarts_only = item.influenced_round == state.last_opened_round and not item.has_pass
-    return item.has_fraud_proof or (is_busy and restarts_only)
+    header = item.header.body
+    conviction = state.convictions.get(header.executor_index)
+    # A machine that has computed one wrong value probably computes it in its own slots too.
+    follows_offence = conviction and header.slot.round_number >= conviction.slot.round_number
+    return item.has_fraud_proof or bool(is_busy and follows_offence and not item.has_pass)
