@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from roundledger.client.reader import Reader
 from roundledger.owner.creation import create_run
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.parent import ParentRun
 from roundledger.owner.settings import RunSettings, ScheduleSettings, TrainingSettings
+from roundledger.owner.successor_draft import apply_signed_terms
 from roundledger.protocol.errors import ConfigurationError
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import (
@@ -77,3 +79,28 @@ def test_amendment_reports_what_it_applies_and_refuses_a_decayed_schedule(tmp_pa
         assert list_orders(tmp_path) == orders
         edit_run_file(tmp_path, decay_end=10)
         run_json("amend", "schedule", tmp_path)
+
+        # Three empty rounds are no steps, so the next one is the sixth.
+        rounds = [Mock(contribution_count=count) for count in (2, 0, 0, 2, 0, 2, 2)]
+        monkeypatch.setattr(Reader, "list_rounds", AsyncMock(return_value=rounds))
+        edit_run_file(tmp_path, decay_end=6)
+        assert "rate 0 by its round 6" in run_failing("amend", "schedule", tmp_path)
+        edit_run_file(tmp_path, decay_end=7)
+        run_json("amend", "schedule", tmp_path)
+
+
+def test_amendment_of_the_local_steps_is_checked_applied_and_drafted(tmp_path):
+    create_small_run(tmp_path, replica_count=1)
+    with start_cluster(tmp_path):
+        for local_steps, text in ((0, "at least 1"), (5000, "must be an integer in 1..4096")):
+            edit_run_file(tmp_path, local_steps=local_steps)
+            assert text in run_failing("amend", "training", tmp_path)
+        edit_run_file(tmp_path, local_steps=9)
+        assert "from 4 to 9 needs `amend training`" in run_failing("amend", "timing", tmp_path)
+        notes = run_command("amend", "training", tmp_path).stderr.splitlines()
+        assert notes == ["The order changes local_steps from 4 to 9."]
+        assert "Nothing changes" in run_command("amend", "training", tmp_path).stderr
+        orders = list_orders(tmp_path)
+    manifest = RunDirectory(tmp_path).read_run().manifest
+    drafted = apply_signed_terms(RunSettings(), manifest, orders)
+    assert drafted.training.program_settings["local_steps"] == 9

@@ -1,0 +1,122 @@
+"""Many keys start to compute one wrong value, and the referee is slow."""
+
+from collections import Counter
+
+from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, StaySilent
+from roundledger.harness.behaviors.base import FakeCreated
+from roundledger.protocol import entries
+from roundledger.protocol.history import Finding
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
+from tests.client.scenarios import create_cluster, wait_for_completion
+from tests.referee.test_mistakes import FULL_AUDITS
+from tests.simulation.adversaries import DelayOthersWork
+from tests.simulation.cluster import SimulatedCluster
+from tests.support.convictions import get_convictions
+
+ROUND_MS, WINDOW_ROUNDS, HONEST_COUNT, FIRST_FAULTY_ROUND = 500, 4, 4, 6
+WRONG_VALUE = (
+    CorruptOperation(first_round=FIRST_FAULTY_ROUND),
+    ChallengeFalsely(first_round=FIRST_FAULTY_ROUND),
+    StaySilent(),
+)
+
+
+class Incident:
+    def __init__(self, faulty_count, check_rounds, referee_count=1, last_round=8):
+        """One execution takes a referee `check_rounds` round lengths."""
+        cluster = create_cluster(
+            policy_type=PolicyV2,
+            replica_count=1,
+            start_host_count=HONEST_COUNT + faulty_count,
+            last_round=last_round,
+            round_ms=ROUND_MS,
+            window_ms=WINDOW_ROUNDS * ROUND_MS,
+            audit=FULL_AUDITS,
+            seal_when_complete=False,
+        )
+        self.cluster = SimulatedCluster(cluster.loop, cluster.keyed_run, referee_count)
+        self.cluster.referee_settings = RefereeSettings(max_reexecutions=1, standby_delay_ms=0)
+        self.cluster.observer.listeners.append(self._record_entry)
+        self.faulty_indexes = set(range(HONEST_COUNT, HONEST_COUNT + faulty_count))
+        self.counts = Counter()
+        self._check_seconds = check_rounds * ROUND_MS / 1000
+
+    def _record_entry(self, outcome):
+        self.counts[type(outcome.command)] += not outcome.rejection
+
+    def run(self, behaviors=WRONG_VALUE, export_path=None):
+        return self.cluster.loop.run(self._run_scenario(behaviors, export_path))
+
+    async def _run_scenario(self, behaviors, export_path):
+        cluster = self.cluster
+        cluster.start_nodes()
+        self.referees = [node for name, node in cluster.nodes.items() if "referee" in name]
+        for node in self.referees:
+            node.engine.pace = lambda job: self._check_seconds
+        for index in range(HONEST_COUNT + len(self.faulty_indexes)):
+            is_faulty = index in self.faulty_indexes
+            cluster.start_participant(index, is_auditor=True, behaviors=behaviors * is_faulty)
+        state = await wait_for_completion(cluster)
+        fakes = [event.header for event in cluster.list_events(FakeCreated)]
+        assert fakes and not await cluster.observer.count_finalized(fakes)
+        assert get_convictions(state).keys() == self.faulty_indexes
+        if export_path:
+            await export_run(cluster.create_session("user"), cluster.run, export_path)
+        return state
+
+    def count_findings(self):
+        final_rounds = self.cluster.observer.final_rounds
+        return Counter(item.finding for final in final_rounds for item in final.struck)
+
+    def measure_delay_rounds(self, state):
+        """Return the round lengths from the last conviction until the run is complete."""
+        last_conviction_ms = max(item.time_ms for item in state.rollbacks if item.abandoned)
+        return (self.cluster.observer.final_rounds[-1].finalized_ms - last_conviction_ms) / ROUND_MS
+
+
+def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
+    incident = Incident(faulty_count=4, check_rounds=1)
+    state = incident.run(export_path=tmp_path)
+    findings = incident.count_findings()
+    assert findings[Finding.PRESUMED_FALSE] >= 10
+    # A window of checks, the recomputation of the non-final rounds and their own window.
+    assert incident.measure_delay_rounds(state) <= 3 * WINDOW_ROUNDS
+    assert min(taint.first_round for taint in state.taints) < FIRST_FAULTY_ROUND
+    report = replay_export(tmp_path, incident.cluster.run.manifest.owner_key)
+    assert report.final_rounds == state.last_round
+
+
+def test_one_conviction_is_checked_in_full():
+    incident = Incident(faulty_count=1, check_rounds=0.1, last_round=7)
+    state = incident.run((CorruptOperation(first_round=FIRST_FAULTY_ROUND), StaySilent()))
+    assert incident.counts[entries.PresumeFakes] == 0
+    assert all(taint.first_round > FIRST_FAULTY_ROUND for taint in state.taints)
+
+
+def test_referees_share_the_checks():
+    incident = Incident(faulty_count=4, check_rounds=0.2, referee_count=2)
+    incident.run()
+    counts = [
+        node.collect_metrics()["roundledger_referee_reexecutions_total"]
+        for node in incident.referees
+    ]
+    assert max(counts) <= 0.8 * incident.counts[entries.RecordVerdict]
+
+
+def test_key_that_is_still_faulty_after_its_probation_taints_nothing():
+    """Its auditors would challenge only after the commit."""
+    incident = Incident(faulty_count=1, check_rounds=0.2, last_round=12)
+    start_participant = incident.cluster.start_participant
+
+    def start_slow_auditor(index, behaviors, **options):
+        slowness = DelayOthersWork(duration_ms=int(0.7 * ROUND_MS))
+        return start_participant(index, behaviors=(slowness, *behaviors), **options)
+
+    incident.cluster.start_participant = start_slow_auditor
+    state = incident.run((CorruptOperation(first_round=2), StaySilent()))
+    [return_entry] = state.audits.pardons[HONEST_COUNT]
+    assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
+    assert state.taints and all(item.log_index < return_entry.log_index for item in state.taints)
