@@ -20,6 +20,7 @@ from roundledger.cli.options import (
 )
 from roundledger.cli.orders import print_notes
 from roundledger.cli.output import print_report
+from roundledger.cli.sizing_options import AdmittedShareOption, MachineReportsOption
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -69,6 +70,8 @@ def initialize_run(
     replicas: Annotated[int | None, typer.Option(help="The number of replicas.")] = None,
     round_seconds: Annotated[float | None, typer.Option(help="The length of a round.")] = None,
     rounds: Annotated[int | None, typer.Option(help="End the run after this round.")] = None,
+    machine_reports: MachineReportsOption = None,
+    admitted_share: AdmittedShareOption = None,
     first_port: Annotated[int | None, typer.Option(help="The lowest port on each server.")] = None,
     checkpoint: Annotated[
         Path | None, typer.Option("--from", help="Start from this fetched, final checkpoint.")
@@ -136,6 +139,10 @@ def initialize_run(
         "rounds.round_seconds": round_seconds,
         "rounds.last_round": rounds,
     }
+    if machine_reports or admitted_share is not None:
+        given = {key: value for key, value in options.items() if value is not None}
+        sized = _size_work(_apply_overrides(defaults, given), machine_reports, admitted_share)
+        options["training.program_settings"] = sized.training.program_settings
     overrides = {key: value for key, value in options.items() if value is not None}
     run_directory = RunDirectory(directory)
     run_directory.check_unused()
@@ -159,6 +166,17 @@ def initialize_run(
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
         report_run(create_run(directory, settings, report_note=print_notes), as_json)
+
+
+def _size_work(
+    settings: RunSettings, paths: list[Path] | None, admitted_share: float | None
+) -> RunSettings:
+    from roundledger.owner.successor_draft import set_local_steps
+    from roundledger.owner.work_sizing import WorkSizer, describe_size, read_reports
+
+    size = WorkSizer(settings, read_reports(paths or ())).choose_size(admitted_share)
+    print_notes(describe_size(size))
+    return set_local_steps(settings, size.local_steps)
 
 
 def _resolve_source(name: str | None) -> str | None:

@@ -36,7 +36,7 @@ def _apply_round_fields(settings: RunSettings, values: dict[str, object]) -> Run
     return settings
 
 
-def _set_local_steps(settings: RunSettings, local_steps: int) -> RunSettings:
+def set_local_steps(settings: RunSettings, local_steps: int) -> RunSettings:
     values = settings.training.program_settings | {LOCAL_STEPS: local_steps}
     return replace(settings, training=replace(settings.training, program_settings=values))
 
@@ -49,7 +49,7 @@ def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
             table = ScheduleSettings.from_schedule(schedule)
             return replace(settings, training=replace(settings.training, schedule=table))
         case AmendTraining(change):
-            return _set_local_steps(settings, change.local_steps)
+            return set_local_steps(settings, change.local_steps)
         case AmendTiming() as timing:
             return _apply_round_fields(settings, asdict(timing))
     return settings
@@ -69,7 +69,7 @@ def apply_signed_terms(
     )
     settings = _apply_round_fields(settings, values | {"start_host_count": 1})
     if LOCAL_STEPS in settings.training.program_settings.keys() & manifest.recipe.program.settings:
-        settings = _set_local_steps(settings, manifest.recipe.program.settings[LOCAL_STEPS])
+        settings = set_local_steps(settings, manifest.recipe.program.settings[LOCAL_STEPS])
     for order in orders:
         settings = _apply_order(settings, order.body)
     return settings

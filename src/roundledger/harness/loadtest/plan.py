@@ -108,6 +108,17 @@ class ParticipantPlan:
             return 0
         return self.draw_round(job.slot.round_number).compute_seconds
 
+    def count_possible_executions(self) -> float:
+        """Return the contributions for which its device has time while it is online."""
+        group, round_count = self.group, self._plan.round_count
+        if not self._median_seconds or (group.compute_seconds is None and not group.is_host):
+            return 0
+        numbers = range(
+            group.join_round, min(round_count + 1, group.leave_round or round_count + 1)
+        )
+        online_count = sum(not self.is_offline(number) for number in numbers)
+        return online_count * group.audit_concurrency * self.round_seconds / self._median_seconds
+
     def list_due_rounds(self) -> tuple[int, ...]:
         """Return the rounds that the host finishes in time if the servers take no time at all."""
         group, recipe = self.group, self._plan.manifest.recipe

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from roundledger.harness.loadtest.conviction_costs import compute_conviction_costs
 from roundledger.harness.loadtest.history import FaultRecord, Summary
-from roundledger.harness.loadtest.plan import LoadPlan
+from roundledger.harness.loadtest.plan import LoadPlan, ParticipantPlan
 from roundledger.harness.loadtest.reader_process import ReadLatency, iterate_latencies
 from roundledger.harness.loadtest.scenario import LedgerEvent
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
@@ -19,6 +19,7 @@ from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
+    ParticipantIndex,
     RoundNumber,
 )
 
@@ -62,6 +63,8 @@ class LoadReport(Struct, frozen=True):
     lost_due_slots: dict[str, int]
     # Achieved over scheduled, at most 1.
     round_rate: float
+    # The part of the online participants' compute that became final training.
+    useful_share: float | None
     final_rounds: int
     fakes_signed: int
     fakes_finalized: int
@@ -126,6 +129,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         due_slots=due_count,
         lost_due_slots=dict(lost_counts),
         round_rate=round(round_rate, 4),
+        useful_share=_compute_useful_share(observed, round_rate),
         final_rounds=observed.state.final_round,
         fakes_signed=len(summary.fake_headers),
         fakes_finalized=observed.fakes_finalized,
@@ -167,6 +171,17 @@ def _count_lost_slots(observed: Observations) -> Counter[str]:
 def _compute_reexecuted_share(final_rounds: Iterable[FinalRound]) -> float:
     flags = [item.is_reexecuted for final in final_rounds for item in final.contributions]
     return sum(flags) / len(flags) if flags else 0
+
+
+def _compute_useful_share(observed: Observations, round_rate: float) -> float | None:
+    """Return None if no execution takes any time."""
+    capacity = sum(
+        ParticipantPlan(observed.plan, ParticipantIndex(index)).count_possible_executions()
+        for _, indexes in observed.plan.list_groups()
+        for index in indexes
+    )
+    final_count = sum(len(final.contributions) for final in observed.final_rounds)
+    return round(round_rate * final_count / capacity, 4) if capacity else None
 
 
 def _compute_round_rate(observed: Observations, commit_times: dict[int, float]) -> float:

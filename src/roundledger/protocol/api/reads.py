@@ -114,6 +114,8 @@ class Status(Reply, frozen=True):
     round_ms: Unsigned | None = None
     # The replicas of the run that continues this one, once the owner has ordered a hand-over.
     successor_urls: tuple[str, ...] = ()
+    # An estimate of the part of the online keys' compute that went into the head round.
+    useful_share: float | None = None
 
 
 class RoundSummary(Message, frozen=True):
