@@ -8,6 +8,7 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 
 from roundledger.client.compute import ComputeJob, Purpose
 from roundledger.harness.behaviors import CorruptOperation
@@ -156,6 +157,12 @@ def test_figures_of_a_known_run(tmp_path):
     assert (report.turnaround_seconds.max, report.turnaround_outside_faults_seconds.max) == (8, 2)
     assert (report.finality_lag_seconds.max, report.faults[0].next_commit_seconds) == (9, 9)
     assert report.reexecuted_share == 0.6
+    group = ParticipantGroup("hosts", count=3, compute_seconds=2.5, compute_spread=0)
+    paced = structs.replace(plan, scenario=structs.replace(plan.scenario, participants=(group,)))
+    # Three devices had time for ten executions each, and five are final.
+    assert build_report(replace(observed, plan=paced), tmp_path, []).useful_share == round(
+        5 / 30, 4
+    )
     assert build_report(observed, tmp_path, ["P2: a slot is filled twice"]).goodput == 0
     assert build_report(replace(observed, node_problems=["a crashed"]), tmp_path, []).goodput == 0
 

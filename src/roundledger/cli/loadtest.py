@@ -87,6 +87,8 @@ def _format_report(report: LoadReport) -> Iterator[str]:
         f"Re-executed: {report.reexecuted_share:.2%} of the final contributions. "
         f"Convicted: {report.convicted_participants or 'nobody'}."
     )
+    if report.useful_share is not None:
+        yield f"Useful share: {report.useful_share:.1%} of the online compute became training."
     if report.lost_rounds_per_conviction:
         yield f"Round lengths lost per conviction: {report.lost_rounds_per_conviction}."
     distributions = {

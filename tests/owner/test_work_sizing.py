@@ -1,0 +1,84 @@
+"""`init` and `plan` choose the local steps from the reports of `doctor`."""
+
+import msgspec
+import pytest
+
+from roundledger.client.machine_report import DeviceSpeed, MachineReport
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings
+from roundledger.owner.work_sizing import WorkSizer, describe_size
+from roundledger.protocol.errors import ConfigurationError
+from tests.support.commands import run_command, run_failing
+
+
+def build_report(step_seconds, **fields):
+    defaults = {
+        "can_contribute": True,
+        "program": "decoder",
+        "program_settings": {"local_steps": 4, "width": 64},
+        "round_seconds": 10,
+        "devices": (DeviceSpeed("cpu", step_seconds, 0),),
+        "weights_bytes": 0,
+        "upload_bytes_per_round": 0,
+        "download_bytes_per_round": 0,
+    }
+    return MachineReport(**defaults | fields)
+
+
+def create_sizer(step_times, audit_rate=1, **fields):
+    settings = RunSettings(
+        rounds=RoundSettings(round_seconds=100), audits=AuditSettings(audit_rate=audit_rate)
+    )
+    reports = {f"machine-{i}": build_report(item, **fields) for i, item in enumerate(step_times)}
+    return WorkSizer(settings, reports)
+
+
+def test_slowest_admitted_machine_fills_the_round():
+    sizer = create_sizer([0.5] * 7 + [2, 2, 30])
+    size = sizer.choose_size()
+    assert (size.local_steps, size.compute_seconds[-1], size.is_audit_bound) == (34, 68, False)
+    assert "admits 9 of 10 machines" in describe_size(size)
+    assert describe_size(size).endswith("Too slow: machine-9.")
+    assert size.useful_share == round(9 / (700 / 17 + 200 / 68 + 100 / 1020), 3)
+    sizes = sizer.compare_sizes()
+    assert [item.local_steps for item in sizes] == [2, 34, 84]
+    assert [item.useful_share for item in sizes] == sorted(item.useful_share for item in sizes)
+
+
+def test_equal_machines_leave_time_for_the_audits_and_the_transfers():
+    size = create_sizer([1] * 4).choose_size()
+    assert (size.local_steps, size.is_audit_bound) == (42, True)
+    assert create_sizer([1] * 4, audit_rate=0.05).choose_size().local_steps == 68
+    # 10 s at 20 Mbit/s.
+    sizer = create_sizer([1] * 4, audit_rate=0.05, upload_bytes_per_round=25_000_000)
+    assert sizer.choose_size().local_steps == 60
+
+
+def test_few_fast_machines_cannot_audit_for_all():
+    """No key may get more than 2.5 times an even share of the audits."""
+    assert create_sizer([0.01] + [1] * 9).choose_size().local_steps < 50
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"program": "llama"}, "measures program 'llama', not 'decoder'"),
+        ({"program_settings": {"width": 32}}, "measured with width=32, not 64"),
+        ({"upload_bytes_per_round": 10**9}, "with one local step"),
+    ],
+)
+def test_reports_that_do_not_fit_the_run_are_refused(fields, message):
+    with pytest.raises(ConfigurationError, match=message):
+        create_sizer([1], **fields).choose_size()
+
+
+def test_init_signs_the_chosen_steps(tmp_path):
+    (reports := tmp_path / "reports").mkdir()
+    command = "init", tmp_path / "run", "--round-seconds", 10, "--machine-report", reports
+    assert "names 0 reports" in run_failing(*command)
+    for name, step_seconds in (("fast", 0.05), ("faster", 0.04), ("slow", 0.5)):
+        (reports / f"{name}.json").write_bytes(msgspec.json.encode(build_report(step_seconds)))
+    assert "--admitted-share=0.0 is not in" in run_failing(*command, "--admitted-share", 0)
+    assert "local_steps = 13 admits 3 of 3 machines" in run_command(*command).stderr
+    manifest = RunDirectory(tmp_path / "run").read_run().manifest
+    assert manifest.recipe.program.settings["local_steps"] == 13
