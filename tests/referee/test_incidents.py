@@ -45,7 +45,10 @@ class Incident:
         self._check_seconds = check_rounds * ROUND_MS / 1000
 
     def _record_entry(self, outcome):
+        state = self.cluster.observer.state
         self.counts[type(outcome.command)] += not outcome.rejection
+        if any(item.log_index == state.log_index for item in state.convictions.values()):
+            self._conviction_ms = state.time_ms
 
     def run(self, behaviors=WRONG_VALUE, export_path=None):
         return self.cluster.loop.run(self._run_scenario(behaviors, export_path))
@@ -71,10 +74,11 @@ class Incident:
         final_rounds = self.cluster.observer.final_rounds
         return Counter(item.finding for final in final_rounds for item in final.struck)
 
-    def measure_delay_rounds(self, state):
+    def measure_delay_rounds(self):
         """Return the round lengths from the last conviction until the run is complete."""
-        last_conviction_ms = max(item.time_ms for item in state.rollbacks if item.abandoned)
-        return (self.cluster.observer.final_rounds[-1].finalized_ms - last_conviction_ms) / ROUND_MS
+        return (
+            self.cluster.observer.final_rounds[-1].finalized_ms - self._conviction_ms
+        ) / ROUND_MS
 
 
 def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
@@ -83,7 +87,7 @@ def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path
     findings = incident.count_findings()
     assert findings[Finding.PRESUMED_FALSE] >= 10
     # A window of checks, the recomputation of the non-final rounds and their own window.
-    assert incident.measure_delay_rounds(state) <= 3 * WINDOW_ROUNDS
+    assert incident.measure_delay_rounds() <= 3 * WINDOW_ROUNDS
     assert min(taint.first_round for taint in state.taints) < FIRST_FAULTY_ROUND
     report = replay_export(tmp_path, incident.cluster.run.manifest.owner_key)
     assert report.final_rounds == state.last_round

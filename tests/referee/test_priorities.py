@@ -36,11 +36,12 @@ def test_struck_updates_without_a_pass_overtake_older_false_challenges():
         for host_index, liar in enumerate(liars, 1):
             liar.program = corrupt_operation(liar.program, 1, 0)
             await liar.open_challenge(1, host_index)
-        await wait_until(lambda: len(verdicts) >= 5, interval_ms=100)
+        await wait_until(lambda: len(verdicts) >= 4, interval_ms=100)
 
     cluster.loop.run(run_scenario())
     slots = [verdict.header.body.slot for verdict in verdicts]
-    expected = [(3, 0), (1, 0), (2, 0), (1, 1), (1, 2)]
+    # The fake of round 1 has tainted every base that rests on round 2.
+    expected = [(3, 0), (1, 0), (1, 1), (1, 2)]
     assert [(slot.round_number, slot.host_index) for slot in slots] == expected
 
 

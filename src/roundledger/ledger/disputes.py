@@ -234,6 +234,10 @@ def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[Fraud
         or bool(_list_passing_auditors(state, header))
         # The round is final, or a rollback has dropped the record that a second audit needs.
         or not _list_contributions(state, header)
+        # Nothing would hold its round for the check of the winner.
+        or any(
+            item.finding is Finding.PRESUMED_FALSE for item in _list_contributions(state, header)
+        )
         # No conviction would end its audit.
         or is_pardoned(state, header.executor_index, header)
     )

@@ -13,6 +13,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Manifest
 from roundledger.protocol.orders import AmendTiming
 from roundledger.protocol.recipe import RecipeV2
+from roundledger.protocol.witnessing import parse_witnesses
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.training.registry import find_program_class
 
@@ -33,6 +34,11 @@ def _iterate_fixed_values(
     if settings.model is None or training.stripe_count > 1:
         yield "stripe_count", training.stripe_count, recipe.stripe_count
     yield "name", settings.name, manifest.name
+    yield (
+        "witnesses",
+        tuple(map(str, parse_witnesses(settings.witnesses))),
+        manifest.extensions.witnesses,
+    )
     yield "seed", training.seed, recipe.seed
     yield "error_feedback", training.error_feedback, recipe.optimizer.error_feedback
     if training.rate_shift is not None:

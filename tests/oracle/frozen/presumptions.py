@@ -20,5 +20,7 @@ def presume_fakes(state: LedgerState, command: PresumeFakes) -> None:
     if not presumed:
         raise RejectedCommandError("contribution_ids names no unchecked struck contribution")
     for contribution in presumed:
-        contribution.finding = Finding.PRESUMED_FALSE
+        # Only a re-execution judges the winner of a game, so that still holds the round.
+        if not contribution.unconfirmed_challenges:
+            contribution.finding = Finding.PRESUMED_FALSE
     rederive_rounds(state, [], presumed)

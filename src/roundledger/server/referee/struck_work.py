@@ -28,7 +28,7 @@ class StruckWork(NamedTuple):
     contribution_id: ContributionId
     header: SignedHeader
     has_pass: bool
-    # Its executor lost a game about it.
+    # Its executor lost a game about it. A presumption then taints, but the check remains.
     has_fraud_proof: bool
     # The first round that a fake would taint. None: no base that is still in use rests on it.
     influenced_round: RoundNumber | None
@@ -57,13 +57,12 @@ def _describe_work(state: LedgerState, item: Contribution) -> StruckWork:
 
 
 def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
-    """Return those whose re-execution could still convict a passer or a challenger."""
+    """Return those whose re-execution could still convict a passer."""
     return [
         item.signed_header
         for round_ in state.rounds.values()
         for item in round_.struck.values()
-        if item.finding is Finding.PRESUMED_FALSE
-        and (item.unconfirmed_challenges or list_liable_auditors(state, item))
+        if item.finding is Finding.PRESUMED_FALSE and list_liable_auditors(state, item)
     ]
 
 
@@ -75,6 +74,7 @@ def select_presumed_work(
     if not state.rules.presumes_fakes or execution_ms < MIN_CHECK_ROUND_FRACTION * round_ms:
         return []
     is_busy = (len(unchecked) + len(state.disputes)) * check_ms > BUSY_ROUND_COUNT * round_ms
+    unchecked = [item for item in unchecked if item.influenced_round or not item.has_fraud_proof]
     selected = [item for item in unchecked if _is_cheap(state, item, is_busy)]
     first_round = min(filter(None, (item.influenced_round for item in selected)), default=None)
     # By the round that they would taint: the checks that the selection leaves necessary.
