@@ -54,7 +54,12 @@ class ProcessConfirmer:
 
     def __init__(self, run: Run, settings: RefereeSettings) -> None:
         self._run_id = run.run_id
-        self._setup = Setup(run.manifest, settings.device)
+        self._manifest = run.manifest
+        self._devices = settings.list_worker_devices()
+        self._tested_devices = set(settings.list_own_devices())
+        # The device of each process that runs, or is idle.
+        self._worker_devices: dict[WorkerProcess, str] = {}
+        self._start_lock = asyncio.Lock()
         self._reuses_processes = is_built_in(run.manifest.recipe.program.name)
         self._permits = asyncio.Semaphore(settings.max_reexecutions)
         self._idle_workers: list[WorkerProcess] = []
@@ -90,21 +95,31 @@ class ProcessConfirmer:
 
     async def discard_state(self) -> None:
         while self._idle_workers:
-            await self._idle_workers.pop().stop()
+            await self._stop_worker(self._idle_workers.pop())
+
+    async def _start_worker(self, worker_index: int) -> WorkerProcess:
+        async with self._start_lock:
+            device = min(self._devices, key=list(self._worker_devices.values()).count)
+            worker = await WorkerProcess.start(Setup(self._manifest, device), worker_index)
+            self._worker_devices[worker] = device
+            return worker
+
+    async def _stop_worker(self, worker: WorkerProcess) -> None:
+        del self._worker_devices[worker]
+        await worker.stop()
 
     async def _call_worker(
         self, task: Task, stripes: Iterable[Buffer] = (), worker_index: int = 0
     ) -> tuple[Digest, ...]:
         async with self._permits:
             idle_workers, is_reusable = self._idle_workers, False
-            worker = (
-                idle_workers.pop()
-                if idle_workers
-                else await WorkerProcess.start(self._setup, worker_index)
-            )
+            worker = idle_workers.pop() if idle_workers else await self._start_worker(worker_index)
             timeout_ms = max(self._min_timeout_ms, WORKER_TIMEOUT_ROUNDS * self.round_ms)
             try:
                 async with asyncio.timeout(timeout_ms / 1000):
+                    if (device := self._worker_devices[worker]) not in self._tested_devices:
+                        await worker.call(VerifyProgram())
+                        self._tested_devices.add(device)
                     digests = await worker.call(task, stripes)
                 is_reusable = self._reuses_processes
                 return digests
@@ -117,4 +132,4 @@ class ProcessConfirmer:
                 if is_reusable:
                     idle_workers.append(worker)
                 else:
-                    await worker.stop()
+                    await self._stop_worker(worker)

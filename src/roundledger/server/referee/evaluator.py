@@ -9,6 +9,7 @@ from functools import partial
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.client.context import RunResources
 from roundledger.client.reader import Reader
+from roundledger.client.runner import ProgramRunner
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
@@ -33,8 +34,9 @@ from roundledger.storage.installed_programs import (
 )
 from roundledger.training.dataset import Dataset, list_chunk_indexes
 from roundledger.training.exclusions import ChunkMap, reads_chunks
-from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
-from roundledger.training.registry import is_built_in
+from roundledger.training.execution import Execution, ExecutionFailedError
+from roundledger.training.program import Program
+from roundledger.training.registry import is_built_in, load_program
 from roundledger.training.weights import Weights
 
 # After a disagreement, a result needs at least this many confirmations and no further one.
@@ -76,7 +78,10 @@ class Evaluator:
         session = Session(context.transport, manifest.list_replica_names(), context.random)
         session.retry_timeout_ms = retry_timeout_ms
         self.downloader = Downloader(session, manifest)
-        self.resources = RunResources(context.run, context.node_urls, device=settings.device)
+        device = settings.list_own_devices()[0]
+        self.resources = RunResources(context.run, context.node_urls, device=device)
+        self._extra_devices: list[tuple[Program, ComputeEngine]] = []
+        self._runner = ProgramRunner(self.resources.program, engine)
         self.reexecution_count = self.disagreement_count = 0
         self._run = context.run
         self._engine = engine
@@ -95,6 +100,13 @@ class Evaluator:
         self._worker_slots: dict[object, Slot] = {}
         self._queue_changes = ChangeNotifier()
 
+    def add_devices(self, devices: Sequence[str]) -> None:
+        for device in devices:
+            program, engine = load_program(self._run.manifest.recipe, device), ComputeEngine()
+            engine.rank_job = self._engine.rank_job
+            self._extra_devices.append((program, engine))
+            self._runner.add_device(program, engine)
+
     def rank_slot(self, slot: Slot) -> Rank:
         """A slot of no case is a repair or a check of this machine, and others wait for those.
 
@@ -107,15 +119,21 @@ class Evaluator:
         self._admitted_slots = None
         self._queue_changes.notify()
         self._engine.reschedule_jobs()
+        for _, engine in self._extra_devices:
+            engine.reschedule_jobs()
 
     async def run_self_test(self) -> None:
         manifest = self._run.manifest
         digests = manifest.program_digest, manifest.extensions.self_test_digests
         await asyncio.to_thread(verify_installed_program, self.resources.program, *digests)
+        for program, _ in self._extra_devices:
+            await asyncio.to_thread(verify_installed_program, program, *digests)
         if not self._engine.verify_environment and (
             guard := create_release_guard(self._run.manifest.recipe.program.name)
         ):
             self._engine.verify_environment = partial(_verify_release, guard)
+            for _, engine in self._extra_devices:
+                engine.verify_environment = self._engine.verify_environment
 
     async def verify_release(self) -> None:
         """Call after a worker's reply, because a worker reads the same files of a plug-in."""
@@ -224,10 +242,10 @@ class Evaluator:
         return outcomes
 
     async def _execute_locally(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
-        computation = iterate_contribution(self.resources.program, slot, weights, dataset)
+        self._runner.program = self.resources.program  # Fault injection replaces it.
         with self.resources.discard_corrupt_inputs():
             job = ComputeJob(Purpose.AUDIT, slot)
-            execution = await self._engine.run_computation(job, computation)
+            execution = await self._runner.execute_job(job, weights, dataset)
         self.reexecution_count += 1
         return execution
 

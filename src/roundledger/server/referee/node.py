@@ -76,9 +76,12 @@ class Referee:
         self._standby_step_ms = settings.standby_delay_ms
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
         self._confirmer = confirmer
-        self.engine = engine = ComputeEngine(settings.max_reexecutions)
+        device_count = len(settings.list_own_devices())
+        self._lane_count = max(1, settings.max_reexecutions // device_count)
+        self.engine = engine = ComputeEngine(self._lane_count)
         self._evaluator = Evaluator(context, settings, engine, confirmer, lambda: follower.state)
         engine.rank_job = lambda job: self._evaluator.rank_slot(job.slot)
+        self._evaluator.add_devices(settings.list_own_devices()[1:])
         # Other jobs may wait for weights that only a repair can restore, and so may the repair of
         # another stripe. Repairs therefore have their own queue, and do not wait for weights.
         self._repair_evaluator = Evaluator(
@@ -219,7 +222,7 @@ class Referee:
 
     def _plan_presumption(self) -> PresumeFakes | None:
         execution_ms = 1000 * self.engine.estimate_speed().contribution_seconds
-        lane_count = self._settings.max_reexecutions * self._get_share().referee_count
+        lane_count = self._lane_count * self._get_share().referee_count
         unchecked = list_unchecked_work(self.state)
         selected = select_presumed_work(self.state, unchecked, execution_ms, lane_count)
         contribution_ids = tuple(item.contribution_id for item in selected)

@@ -16,7 +16,8 @@ class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # A finished re-execution waits for the game's small proof until the dispute is this old.
     # Default: a twentieth of the move timeout, and at most 5 seconds.
     prompt_game_ms: Unsigned | None = None
-    # "cpu", a device that the run's program supports, or "auto" for the best present.
+    # "cpu", a device that the run's program supports, or "auto" for the best present. Of a
+    # comma-separated list, every second device is the workers', and each runs one execution.
     device: str = "auto"
     # Referee i starts a job after i times this delay, so that healthy referees repeat little work.
     standby_delay_ms: Unsigned = 2_000
@@ -24,3 +25,9 @@ class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     retry_interval_ms: Positive = 200
     # Whether to log the held-out loss of each committed round, which needs all of its weights.
     records_loss: bool = True
+
+    def list_own_devices(self) -> list[str]:
+        return self.device.split(",")[::2]
+
+    def list_worker_devices(self) -> list[str]:
+        return self.device.split(",")[1::2] or [self.device]
