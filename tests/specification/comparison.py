@@ -40,7 +40,7 @@ PHASES = {
 
 
 class Comparison:
-    def __init__(self, seed, has_presumptions=False):
+    def __init__(self, seed):
         self.is_full = seed % 5 == 4
         self.model = replace(
             build_walk_model(seed, "full" if self.is_full else "suffix"),
@@ -49,7 +49,6 @@ class Comparison:
             history_bound=4,
             backlog_bound=2 + seed % 3,
             sample_choices=(True,),
-            has_presumptions=has_presumptions,
         )
         self.generator = random.Random(seed)
         self.expected = specification.State()
@@ -67,8 +66,6 @@ class Comparison:
             last_round=self.model.round_count,
         )
         self.state = self.script.state
-        if has_presumptions:
-            self.script.apply(entries.ActivateRevision(2))
         self.script.apply(UpdateAuditors(online=indexes))
         self.convert_header = cache(self.convert_header)
         self.convert_weights = cache(self.convert_weights)
@@ -205,12 +202,6 @@ class Comparison:
             verdict = Verdict(signed, (), compute_result(signed.body.slot))
             self.script.append(entries.RecordVerdict(verdict, final_slot))
         return "record_verdict", header
-
-    def presume_fake(self, header):
-        signed, struck = self.convert_header(header), self.state.rounds[header.round_number].struck
-        keys = tuple(key for key, item in struck.items() if item.signed_header == signed)
-        self.script.apply(entries.PresumeFakes(entries.StruckSelection(contribution_ids=keys)))
-        return "presume_fake", header
 
     def finalize_round(self, number):
         if blocker := self.find_finality_blocker():

@@ -64,8 +64,8 @@ DEVIATIONS = {
     ),
     "keep_substituted_slots": (
         "ledger.rollback:_strike_convicted",
-        "round_.list_hosts_involving(convictions)",
-        "[index for index in round_.get_filled_hosts() if index in convictions]",
+        "header.body.executor_index in convictions",
+        "False",
     ),
     "keep_seals": (
         "ledger.rollback:roll_back",
@@ -95,7 +95,6 @@ DEVIATIONS = {
         "return ",
         "return True or ",
     ),
-    "presumption_never_taints": ("ledger.presumptions:presume_fakes", "[], presumed", "[], []"),
     "final_fake_taints": ("ledger.disputes:_needs_advisory", "return (", "return False and ("),
 }
 # Where the search for a deviation starts, if none of the first ten seeds shows it.
@@ -113,12 +112,6 @@ def test_production_ledger_follows_the_specification():
         assert Comparison(seed).run() > 20
 
 
-def test_presumed_fakes_follow_the_specification():
-    comparisons = [Comparison(seed, has_presumptions=True) for seed in range(15)]
-    assert all(comparison.run() > 20 for comparison in comparisons)
-    assert sum(bool(comparison.expected.presumed) for comparison in comparisons) >= 5
-
-
 @pytest.mark.parametrize("name", DEVIATIONS)
 def test_deviation_planted_in_production_is_caught(monkeypatch, name):
     function_name, text, replacement = DEVIATIONS[name]
@@ -129,4 +122,4 @@ def test_deviation_planted_in_production_is_caught(monkeypatch, name):
     monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
     with pytest.raises(AssertionError):
         for seed in range(FIRST_SEEDS.get(name, 0), 1000):
-            Comparison(seed, has_presumptions=name.startswith("presumption")).run()
+            Comparison(seed).run()

@@ -77,8 +77,9 @@ class Referee:
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
         self._confirmer = confirmer
         device_count = len(settings.list_own_devices())
-        self._lane_count = max(1, settings.max_reexecutions // device_count)
-        self.engine = engine = ComputeEngine(self._lane_count)
+        lanes_per_device = max(1, settings.max_reexecutions // device_count)
+        self._lane_count = device_count * lanes_per_device
+        self.engine = engine = ComputeEngine(lanes_per_device)
         self._evaluator = Evaluator(context, settings, engine, confirmer, lambda: follower.state)
         engine.rank_job = lambda job: self._evaluator.rank_slot(job.slot)
         self._evaluator.add_devices(settings.list_own_devices()[1:])
