@@ -4,16 +4,23 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.derive import stepper
+from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
 from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
+from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage import segment
 from roundledger.training import aggregation
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.ledger.script import POLICY
 from tests.simulation.loop import wait_until
+
+FULLY_AUDITED = replace(POLICY, audit=replace(POLICY.audit, sample_ppm=10**6))
 
 
 def get_member(cluster, index=0):
@@ -145,3 +152,40 @@ async def test_a_snapshot_is_checked_without_loading_it(monkeypatch):
     states._get_file(key).write_state(held.commit, [weights, bytes(len(optimizer))])
     await states.check_snapshot(key)
     assert cluster.get_metric(0, "damaged_files_total") == 1
+
+
+@run_simulated
+async def test_the_optimizer_of_a_final_snapshot_is_served_from_the_disk():
+    cluster = await Cluster(12, cache_bytes=1).start()
+    await run_derived_rounds(cluster, 2)
+    handler = OptimizerHandler(cluster.nodes[0].members, files=None)
+    request = ObjectRead(0, 2, cluster.state.head_commit.results[0].optimizer)
+    get_member(cluster).states._is_snapshot_due = lambda: False
+    with pytest.raises(NotFoundError):
+        await handler.get_optimizer(request)
+    await run_derived_rounds(cluster, 1, is_finalized=True)
+    first = await handler.get_optimizer(replace(request, max_bytes=100))
+    rest = await handler.get_optimizer(replace(request, offset=100))
+    assert hash_object(bytes(first.data) + bytes(rest.data)) == request.digest
+    with pytest.raises(NotFoundError):
+        await handler.get_optimizer(replace(request, digest=bytes(32)))
+
+
+@run_simulated
+async def test_a_sum_stays_in_memory_until_it_is_stored(monkeypatch):
+    cluster = await Cluster(12, cache_bytes=1, policy=FULLY_AUDITED).start()
+    additions, member = record_calls(monkeypatch, StripeStore, "compute_sum"), get_member(cluster)
+    confirm_results, may_confirm = member.deriver._confirm_results, asyncio.Event()
+
+    async def confirm_late():
+        if cluster.state.head_round:
+            await may_confirm.wait()
+        await confirm_results()
+
+    member.deriver._confirm_results = confirm_late
+    await cluster.fill_round()
+    await cluster.close_round(vote_count=3)
+    await asyncio.sleep(1)
+    may_confirm.set()
+    await wait_until(lambda: member.states.sums.seal_indexes)
+    assert not additions

@@ -93,6 +93,8 @@ class RoundSums:
         """Keep a sum for each round after the snapshot from which a rollback would replay."""
         store, files = self._store, self._states.sums
         await files.delete_sums_before(self._states.get_final_snapshot_round() + 1)
+        if not self._states.has_head_state():
+            return
         if commit := self._find_unstored_commit():
             await self._pacer.wait_for_distribution()
             async with self._pacer.schedule_bulk_step():
@@ -111,9 +113,7 @@ class RoundSums:
         )
 
     def _find_unstored_commit(self) -> StripeCommit | None:
-        store, stripe, newest = self._store, self._store.stripe, self._states.get_newest()
-        if newest is None or newest.round_number < store.ledger.state.head_round:
-            return None
+        store, stripe = self._store, self._store.stripe
         for round_ in reversed(store.ledger.state.rounds.values()):
             if (
                 round_.commit

@@ -1,4 +1,4 @@
-"""Serves the optimizer states that pass between runs: the inherited one and the final one."""
+"""Serves the optimizer states that pass between runs: the inherited one and final ones."""
 
 import asyncio
 from collections.abc import Mapping
@@ -10,6 +10,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.member import GroupMember
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
+from roundledger.storage.disk import StorageError
 
 
 def _read_range(path: Path, request: ObjectRead) -> ByteRange:
@@ -41,10 +42,29 @@ class OptimizerHandler:
             is_final = held.round_number <= state.final_round
             if is_final and held.state.optimizer_digest == request.digest:
                 return select_range(request, held.state.to_buffers()[1])
+        if reply := await self._read_snapshot(member, request):
+            return reply
         # The newest state is always derived, and an earlier one only for a rollback.
         if state.head_round > state.final_round or request.digest != final.stripe_optimizers[index]:
-            raise NotFoundError("that optimizer state is neither inherited nor final and in memory")
+            raise NotFoundError("that optimizer state is neither inherited nor final and stored")
         raise UnavailableError(f"round {state.final_round} of stripe {index} is being rebuilt")
+
+    async def _read_snapshot(self, member: GroupMember, request: ObjectRead) -> ByteRange | None:
+        """A large stripe has only its head in memory, and one final round on the disk."""
+        stripe, states, number = member.stripe, member.states, request.round_number
+        keys = [key for key in states.list_snapshots() if key.round_number == number]
+        if not keys or number > member.store.ledger.state.final_round:
+            return None
+        if (await member.store.load_commit(number)).result.optimizer != request.digest:
+            return None
+        start, stop = resolve_range(
+            request, total_bytes := stripe.state_bytes - stripe.weights_bytes
+        )
+        with suppress(StorageError):  # A later snapshot may have replaced it.
+            async with self._read_lock:
+                data = await states.read_optimizer_range(keys[0], start, stop)
+                return ByteRange(memoryview(data), total_bytes)
+        return None
 
     async def _read_initial(self, path: Path, request: ObjectRead) -> ByteRange:
         """Clients verify the digest, and the scrubber finds damage that they meet."""

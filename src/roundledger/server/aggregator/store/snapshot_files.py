@@ -4,6 +4,7 @@ It is read in blocks, so that no read holds a second copy of a state. Every call
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import closing
 from functools import partial
 
 from roundledger.protocol.digests import create_hasher
@@ -35,6 +36,15 @@ class SnapshotFile:
         return self._stream_parts(
             [None if target is None else partial(_copy_block, target) for target in targets]
         )
+
+    def read_optimizer_range(self, start: int, stop: int) -> bytes:
+        """Nothing checks these bytes, because the checksum covers the whole record."""
+        with closing(self._disk.open_file(self.name, is_cached=False)) as file:
+            optimizer_offset = file.get_size() - self._part_sizes[1]
+            data = file.read(max(0, optimizer_offset) + start, stop - start)
+        if optimizer_offset < self._part_sizes[0] or len(data) != stop - start:
+            raise DamagedRecordError(f"{self.name} is truncated")
+        return data
 
     def verify_state(self) -> StripeCommit:
         """Raise `DamagedRecordError` unless the state has the digests of the stored commit."""

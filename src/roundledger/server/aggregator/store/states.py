@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import NotFoundError
@@ -34,6 +35,7 @@ from roundledger.training.memory import allocate_array
 # A snapshot is due when replay would cover this many rounds, or read this multiple of its size.
 SNAPSHOT_INTERVAL_ROUNDS = 32
 SNAPSHOT_REPLAY_RATIO = 2
+MAX_UNSCRUBBED_ROUNDS = 2
 _SNAPSHOT_NAME = re.compile(r"([0-9]+)-([0-9]+)\.state")
 
 
@@ -72,7 +74,7 @@ class StateStore:
         self._directory = f"{stripe.directory}/snapshots"
         # In order of round number.
         self._cached: list[HeldState] = []
-        self._cached_epoch = 0
+        self._cached_epoch = self._added_ms = 0
         # The only state in memory when a rollback abandoned it, until `rewind_abandoned` takes it.
         self._abandoned: HeldState | None = None
         self._snapshots: set[SnapshotKey] = set()
@@ -114,6 +116,10 @@ class StateStore:
         cached = self.list_cached()
         return cached[-1] if cached else None
 
+    def has_head_state(self) -> bool:
+        newest = self.get_newest()
+        return newest is not None and newest.round_number >= self._store.ledger.state.head_round
+
     def add_newest(self, newest: HeldState) -> None:
         """Cache a verified state. Older ones stay, within the limit, as targets of a rollback."""
         stripe = self._stripe
@@ -125,7 +131,7 @@ class StateStore:
                 if first_round <= held.round_number < newest.round_number
             ]
             self._cached = [*older, newest][-stripe.count_cacheable(stripe.state_bytes) :]
-            self._abandoned = None
+            self._abandoned, self._added_ms = None, get_monotonic_ms()
         self._store.changes.notify()
 
     def take_newest(self) -> StateDraft:
@@ -166,6 +172,13 @@ class StateStore:
 
     def clear_cache(self) -> None:
         self._cached = []
+
+    async def scrub_cached_states(self) -> None:
+        """While rounds are committed, each step's result verifies a stripe's only state."""
+        idle_ms = get_monotonic_ms() - self._added_ms
+        max_idle_ms = MAX_UNSCRUBBED_ROUNDS * self._store.ledger.state.policy.round_ms
+        if not (self._stripe.holds_one_state and idle_ms < max_idle_ms):
+            await self.verify_cached_states()
 
     async def verify_cached_states(self) -> None:
         for held in self.list_cached():
@@ -229,6 +242,10 @@ class StateStore:
             ):
                 return
         await self._discard_damaged(key)
+
+    async def read_optimizer_range(self, key: SnapshotKey, start: int, stop: int) -> bytes:
+        """Return unverified bytes of a snapshot, or raise `StorageError`."""
+        return await asyncio.to_thread(self._get_file(key).read_optimizer_range, start, stop)
 
     async def reconcile_snapshots(self) -> None:
         current = self.list_snapshots()

@@ -3,8 +3,10 @@
 import asyncio
 import re
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
@@ -19,6 +21,8 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import decode_sum, encode_sum
+
+ResultT = TypeVar("ResultT")
 
 # Coverage audits can finalize this many rounds at once.
 MAX_AWAITING_SUM_COUNT = 16
@@ -78,23 +82,16 @@ class SumStore:
 
         A derivation needs no `checks_digest`, because its result is compared with the group's.
         """
-        if (seal_index := self.seal_indexes.get(round_number)) is None:
-            return None
-        with suppress(StorageError, DecodingError):
-            name = self._format_name(round_number, seal_index)
-            return await asyncio.to_thread(self._read_file, name, checks_digest)
-        if self.seal_indexes.get(round_number) == seal_index:
-            self._store.damage_count += 1
-            self._store.catalog.record_gap(round_number)
-            await self.delete_sum(round_number)
-        return None
+        return await self._read_intact(round_number, partial(self._read_file, checks_digest))
+
+    async def check_sum(self, round_number: int) -> None:
+        """Delete a sum whose checksum fails. The updates or the backup replace a wrong one."""
+        await self._read_intact(round_number, self._read_records)
 
     async def read_encoded(self, commit: StripeCommit) -> bytes | None:
         """Return the unverified result of `encode_sum`, or an earlier release's plain form."""
-        with suppress(StorageError, DecodingError):
-            name = self._format_name(commit.round_number, commit.seal_index)
-            return (await asyncio.to_thread(self._read_records, name))[1]
-        return None
+        stored = await self._read_intact(commit.round_number, self._read_records)
+        return stored[1] if stored and stored[0].commit == commit else None
 
     async def delete_sums_before(self, first_round: int) -> None:
         """A sum that awaits its backup stays, which saves adding the round's updates again."""
@@ -118,6 +115,19 @@ class SumStore:
             name = self._format_name(round_number, seal_index)
             await asyncio.to_thread(self._store.disk.delete_file, name)
 
+    async def _read_intact(
+        self, round_number: int, read_file: Callable[[str], ResultT]
+    ) -> ResultT | None:
+        if (seal_index := self.seal_indexes.get(round_number)) is None:
+            return None
+        with suppress(StorageError, DecodingError):
+            return await asyncio.to_thread(read_file, self._format_name(round_number, seal_index))
+        if self.seal_indexes.get(round_number) == seal_index:
+            self._store.damage_count += 1
+            self._store.catalog.record_gap(round_number)
+            await self.delete_sum(round_number)
+        return None
+
     def _format_name(self, round_number: int, seal_index: int) -> str:
         return f"{self._directory}/{round_number:010}-{seal_index}.sum"
 
@@ -128,7 +138,7 @@ class SumStore:
                     return decode_stored(encoded_label, _SumLabel), data
         raise DamagedRecordError(f"{name} is damaged")
 
-    def _read_file(self, name: str, checks_digest: bool) -> RoundSum:
+    def _read_file(self, checks_digest: bool, name: str) -> RoundSum:
         stripe, (label, data) = self._store.stripe, self._read_records(name)
         stripe_sum = decode_sum(stripe.recipe, stripe.index, data, label.commit.update_count)
         if checks_digest and stripe_sum.compute_digest() != label.commit.result.aggregate:
