@@ -108,11 +108,11 @@ class IngestProcess:
         stripe.update_codec.validate(payload, stripe.parameter_count, stripe.recipe.norm_cap)
         stored = verify_update(stripe, header, upload.proof.siblings, payload)
         is_durable = asyncio.get_running_loop().create_future()
-        self._backlog.add_bytes(len(payload))
+        self._backlog.admission.start_write(is_durable, len(payload))
         self._relay.replicate(RelayedUpdate(header, stored), is_durable.set_result)
         if not await is_durable:
             raise RuntimeError(f"no majority stored {header.body.slot}")
-        self._backlog.remove_bytes(len(payload))
+        self._backlog.finish_write(is_durable, is_durable=True)
         return stripes.UploadReply(POSITION, stripes.ContributionStatus.STORED)
 
     async def _handle_relay(self, request):

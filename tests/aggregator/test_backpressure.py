@@ -18,10 +18,10 @@ async def test_an_upload_passes_the_queued_uploads_of_another_address():
         await backlog.wait_for_capacity()
         addresses.append(address)
 
-    backlog.add_bytes(MAX_BACKLOG_BYTES_PER_STRIPE)
+    backlog.admission.start_write("write", MAX_BACKLOG_BYTES_PER_STRIPE)
     uploads = asyncio.gather(*map(admit_upload, ["busy"] * 1000 + ["other"]))
     await asyncio.sleep(0)
     assert not addresses
-    backlog.remove_bytes(MAX_BACKLOG_BYTES_PER_STRIPE)
+    backlog.finish_write("write", is_durable=True)
     await uploads
     assert addresses.index("other") <= 2 * UPLOADS_PER_ITERATION

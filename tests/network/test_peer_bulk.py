@@ -182,6 +182,21 @@ def test_call_does_not_time_out_while_the_kernel_delivers_its_request(size):
     uvloop.run(scenario())
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+def test_small_call_does_not_time_out_behind_a_relay_in_the_kernel():
+    async def scenario():
+        full_link = LinkConditions(shared_links=(SharedLink("small-call", 80_000),))
+        async with start_proxied_peer(full_link) as (fixture, _):
+            bind_hash_batch(fixture.service)
+            call = asyncio.create_task(fixture.call(HASH_BATCH, build_batch([FRAGMENT_BYTES])))
+            await wait_until(fixture.server.is_receiving)
+            batch = build_batch([1000])
+            assert await fixture.call(HASH_BATCH, batch, timeout_ms=2000) == compute_reply(batch)
+            await call
+
+    uvloop.run(scenario())
+
+
 def test_relay_takes_turns_under_a_configured_rate_and_can_be_cancelled():
     async def scenario():
         link = LinkScheduler(1_000_000)
@@ -189,11 +204,12 @@ def test_relay_takes_turns_under_a_configured_rate_and_can_be_cancelled():
             bind_hash_batch(fixture.service)
             call = asyncio.create_task(fixture.call(HASH_BATCH, build_batch([8_000_000])))
             await wait_until(link.count_waiting_transfers)
-            batch = build_batch([100_000])
-            assert await fixture.call(HASH_BATCH, batch) == compute_reply(batch)
+            small_batch, batch = build_batch([1000]), build_batch([100_000])
+            next_call = asyncio.create_task(fixture.call(HASH_BATCH, batch))
+            assert await fixture.call(HASH_BATCH, small_batch) == compute_reply(small_batch)
+            assert not (call.done() or next_call.done())
             call.cancel()
-            await asyncio.wait([call])
-            assert await fixture.call(HASH_BATCH, batch) == compute_reply(batch)
+            assert await next_call == compute_reply(batch)
             assert not (link.count_waiting_transfers() or fixture.server.is_receiving())
 
     uvloop.run(scenario())

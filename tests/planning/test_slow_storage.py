@@ -39,3 +39,20 @@ def test_a_seal_waits_only_for_the_slow_time_that_overlapped_an_upload(
         if not guard.find_seal_blocker(round_, time_ms) and time_ms >= round_.deadline_ms:
             break
     assert time_ms - round_.deadline_ms == expected_delay_ms
+
+
+@pytest.mark.parametrize(
+    ("majority_end_ms", "expected_delay_ms"),
+    [(0, ROUND_MS), (5 * ROUND_MS // 2, 5 * ROUND_MS // 2), (9 * ROUND_MS, 4 * ROUND_MS)],
+)
+def test_a_seal_waits_longer_while_most_of_a_group_is_slow(majority_end_ms, expected_delay_ms):
+    script = LedgerScript()
+    round_ = script.open_round()
+    script.state.manifest = replace(script.state.manifest, stripe_groups=((0, 1, 2),))
+    guard = SlowStorageGuard(script.state, report_timeout_ms=200)
+    for time_ms in range(0, 9 * ROUND_MS, STEP_MS):
+        for index, is_slow in enumerate((True, time_ms <= majority_end_ms)):
+            guard.add_report(AggregatorReport(index, (), True, 1, has_slow_writes=is_slow), time_ms)
+        if not guard.find_seal_blocker(round_, time_ms) and time_ms >= round_.deadline_ms:
+            break
+    assert time_ms - round_.deadline_ms == expected_delay_ms

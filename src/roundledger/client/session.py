@@ -31,6 +31,10 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, prog
 
 DEFAULT_MIN_HEDGE_MS = 1_000
 DEFAULT_SUSPICION_MS = 20_000
+# On full links, a lost packet delays a reply by about this much.
+CONGESTED_MIN_HEDGE_MS = 1_000
+# There, a node also delays the start of a download by up to this.
+CONGESTED_DOWNLOAD_HEDGE_MS = 5_000
 STALL_MEMORY_MS = 60_000
 LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
@@ -64,6 +68,8 @@ class Session:
         # The nodes that failed or were overdue, and those among them that timed out.
         self.suspects = NodeHealth(DEFAULT_SUSPICION_MS, random)
         self._stalls = NodeHealth(STALL_MEMORY_MS)
+        # The servers' links are full, so uploads need turns, and a hedge would only add load.
+        self.is_congested = False
         # It is tried after the other nodes, but before suspect ones.
         self.busy_node_name: str | None = None
         self.position = Position(epoch=0, log_index=0)
@@ -176,10 +182,16 @@ class Session:
         hedge_ms: float | None,
         deadline_ms: float,
     ) -> CallSchedule:
+        min_hedge_ms = self.min_hedge_ms
+        if self.is_congested:
+            policy = replace(policy, hedges_slow_transfers=False)
+            is_download = endpoint.route and endpoint.route.immutable
+            delay_ms = CONGESTED_DOWNLOAD_HEDGE_MS if is_download else CONGESTED_MIN_HEDGE_MS
+            min_hedge_ms = max(min_hedge_ms, delay_ms)
         timing = CallTiming(
             getattr(request, "wait_ms", 0),
             hedge_ms,
-            self.min_hedge_ms,
+            min_hedge_ms,
             self.estimate_slow_latency_ms(endpoint.name),
             deadline_ms,
             self.max_backoff_ms,

@@ -5,21 +5,25 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import count
-from typing import Any
+from typing import Any, cast
 
 from msgspec import structs
 
 from roundledger.client.session import Session
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.common import MAX_WAIT_MS
-from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, StripeUpload
+from roundledger.protocol.api.stripes import (
+    UPLOAD_STRIPE,
+    ContributionStatus,
+    StripeUpload,
+    UploadReply,
+)
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, ReplyT
+from roundledger.protocol.replies import NotFoundError, QueuedError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, progress_listener
 from roundledger.training.execution import Execution
 
 MAX_PARALLEL_UPLOADS = 4
@@ -36,6 +40,11 @@ MAX_PROMPT_RESENDS = 3
 MAX_PAYLOADS_IN_FLIGHT = 2
 # By then the round is sealed, unless it waits for this update.
 SUSPENDED_HEDGE_DELAY_MS = 1_000
+# On full links, a request for a turn waits at one aggregator for the greater of these.
+MIN_QUEUE_WAIT_MS = 1_000
+QUEUE_WAIT_ROUND_FRACTION = 1 / 10
+# The reply to a payload may then take this share of a round, because the seal waits too.
+CONGESTED_REPLY_ROUND_FRACTION = 1 / 2
 
 
 @dataclass
@@ -49,35 +58,89 @@ class UploadHedging:
     is_suspended: bool = False
 
 
+def _postpone_hedge(delay_ms: int) -> None:
+    if listener := progress_listener.get():
+        listener(delay_ms)
+
+
 class _StripeSender:
-    """The transport of one stripe. After the first attempt, it sends bytes only on request."""
+    """The transport of one stripe. After the first attempt, it sends bytes only on request.
+
+    On full links, so does the first attempt.
+    """
 
     def __init__(self, session: Session, round_ms: int, hedging: UploadHedging) -> None:
         self._hedging = hedging
         self._session = session
-        self._max_delay_ms = round_ms
+        self._round_ms = round_ms
         self._has_sent = False
         self._resend_count = 0
         self._attempt_count = 0
         self._resend_due_ms: float = 0
+        # When a payload that has not failed was last sent.
+        self._send_ms = -math.inf
+        # The call's own `wait_ms` can expire in the queue.
+        self.awaits_acceptance = False
 
     async def call(
         self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, *, timeout_ms: int
     ) -> ReplyT:
-        send = partial(self._session.transport.call, node_name, endpoint, timeout_ms=timeout_ms)
-        if self._has_sent and len(request.payload) > MAX_UNASKED_PAYLOAD_BYTES:
+        if (self._has_sent or self._session.is_congested) and (
+            len(request.payload) > MAX_UNASKED_PAYLOAD_BYTES
+        ):
+            send_ms = self._send_ms
             with suppress(NotFoundError):
-                return await send(
-                    structs.replace(request, payload=memoryview(b""), omits_payload=True)
+                return await self._offer_payload(node_name, endpoint, request, timeout_ms)
+            if self._session.is_congested and self._send_ms > send_ms:
+                raise QueuedError("another aggregator has given this stripe its turn first")
+            if self._has_sent:
+                self._reserve_resend(node_name)
+                self._hedging.is_suspended |= self._attempt_count > 0
+        if self._session.is_congested:
+            delay_ms = min(MAX_WAIT_MS, int(CONGESTED_REPLY_ROUND_FRACTION * self._round_ms))
+            _postpone_hedge(delay_ms)
+            if self.awaits_acceptance:
+                request, timeout_ms = (
+                    structs.replace(request, wait_ms=delay_ms),
+                    timeout_ms + delay_ms,
                 )
-            self._reserve_resend(node_name)
-            self._hedging.is_suspended |= self._attempt_count > 0
-        self._has_sent = True
+        self._has_sent, self._send_ms = True, get_monotonic_ms()
         self._attempt_count += 1
         try:
-            return await send(request)
+            return await self._send_request(node_name, endpoint, request, timeout_ms)
+        except UnavailableError:
+            if self._attempt_count == 1:
+                self._send_ms = -math.inf
+            raise
         finally:
             self._attempt_count -= 1
+
+    async def _offer_payload(
+        self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, timeout_ms: int
+    ) -> ReplyT:
+        """Ask for a turn only if no copy is on its way, or was stored within a round length."""
+        wait_ms = 0
+        has_copy = self._attempt_count or get_monotonic_ms() - self._send_ms < self._round_ms
+        if self._session.is_congested and not has_copy:
+            wait_ms = max(MIN_QUEUE_WAIT_MS, int(QUEUE_WAIT_ROUND_FRACTION * self._round_ms))
+            _postpone_hedge(wait_ms := min(wait_ms, MAX_WAIT_MS))
+        offer = structs.replace(
+            request, payload=memoryview(b""), omits_payload=True, queue_wait_ms=wait_ms
+        )
+        try:
+            return await self._send_request(node_name, endpoint, offer, timeout_ms + wait_ms)
+        except QueuedError:
+            self._session.is_congested = True
+            raise
+
+    async def _send_request(
+        self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, timeout_ms: int
+    ) -> ReplyT:
+        reply = await self._session.transport.call(
+            node_name, endpoint, request, timeout_ms=timeout_ms
+        )
+        self._session.is_congested = cast(UploadReply, reply).is_congested
+        return reply
 
     def _reserve_resend(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
@@ -88,7 +151,7 @@ class _StripeSender:
         self._resend_count += 1
         if (excess_count := self._resend_count - MAX_PROMPT_RESENDS) > 0:
             delay_ms = int(self._session.min_hedge_ms) << excess_count
-            self._resend_due_ms = now_ms + min(delay_ms, self._max_delay_ms)
+            self._resend_due_ms = now_ms + min(delay_ms, self._round_ms)
 
 
 class Upload:
@@ -157,6 +220,7 @@ class Upload:
             memoryview(self._payloads[stripe_index]),
             wait_ms=min(MAX_WAIT_MS, int(ACCEPTANCE_WAIT_FACTOR * hedge_ms)) if is_last else 0,
         )
+        self._senders[stripe_index].awaits_acceptance = is_last
         group_names = self._manifest.list_group_names(stripe_index)
         remaining_ms, is_early = self._get_remaining_ms(), self._hedges_early
         reply = await self._session.call(

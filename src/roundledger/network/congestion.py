@@ -45,8 +45,8 @@ MAX_GAIN = 0.15
 TRANSFER_RATE_GAIN = 0.01
 # The kernel's smoothed round trip keeps this much of its value at each acknowledgement.
 _RTT_RETENTION = 7 / 8
-# Of Linux's `struct tcp_info`: rtt, total_retrans, bytes_acked, segs_in and notsent_bytes.
-_TCP_INFO = struct.Struct("=68xI28xI16xQ12xII")
+# Of Linux's `struct tcp_info`: rtt, total_retrans, bytes_acked, segs_in, notsent_bytes, min_rtt.
+_TCP_INFO = struct.Struct("=68xI28xI16xQ12xIII")
 
 
 class TcpStatistics(NamedTuple):
@@ -55,6 +55,7 @@ class TcpStatistics(NamedTuple):
     acknowledged_bytes: int
     received_segment_count: int
     unsent_bytes: int
+    min_rtt_us: int = 0
 
 
 def read_statistics(tcp_socket: socket.socket) -> TcpStatistics | None:

@@ -7,7 +7,7 @@ from http import HTTPStatus
 from msgspec.structs import replace
 
 from roundledger.network.fair_share import FairShare
-from roundledger.network.http_connections import ClientConnection
+from roundledger.network.http_connections import MAX_URGENT_BYTES, ClientConnection
 from roundledger.network.http_pages import encode_reply
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.stripes import ByteRange
@@ -18,6 +18,7 @@ from roundledger.protocol.replies import (
     InvalidRequestError,
     UnavailableError,
 )
+from roundledger.protocol.rpc import Priority
 
 # The most that one reader keeps in memory, however large the object is.
 SEGMENT_BYTES = 4 * MEBIBYTE
@@ -31,6 +32,7 @@ _OBJECT_HEADERS = format_headers(
     {
         "Content-Type": "application/octet-stream",
         "Accept-Ranges": "bytes",
+        "Access-Control-Allow-Origin": "*",
         "X-Content-Type-Options": "nosniff",
     }
 )
@@ -46,8 +48,13 @@ class ObjectReply:
     """Answers one GET or HEAD request for an immutable object."""
 
     def __init__(
-        self, connection: ClientConnection, digest: bytes, read_range: RangeReader
+        self,
+        connection: ClientConnection,
+        digest: bytes,
+        read_range: RangeReader,
+        participant_index: int | None = None,
     ) -> None:
+        self._participant_index = participant_index
         self._connection = connection
         self._read_range = read_range
         self._etag = f'"{digest.hex()}"'
@@ -121,7 +128,11 @@ class ObjectReply:
         if self._is_partial:
             status = HTTPStatus.PARTIAL_CONTENT
             headers += b"Content-Range: bytes %d-%d/%d\r\n" % (start, stop - 1, total_bytes)
-        await self._connection.send_response(status, headers, segment.data, stop - start)
+        connection, index = self._connection, self._participant_index
+        is_large = stop - start > MAX_URGENT_BYTES
+        if index is not None and connection.priority is Priority.ROUND and is_large:
+            await connection.limits.link.wait_for_start(index, stop - start)
+        await connection.send_response(status, headers, segment.data, stop - start)
 
     async def _refuse_range(self, total_bytes: int) -> None:
         message = f"offset={self._start} is not within the object's {total_bytes} bytes"

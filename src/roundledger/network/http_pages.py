@@ -22,6 +22,7 @@ _MESSAGEPACK_HEADERS = format_headers(
 _JSON_HEADERS = format_headers(
     {
         "Content-Type": "application/json",
+        "Access-Control-Allow-Origin": "*",
         "Cache-Control": "no-store",
         "X-Content-Type-Options": "nosniff",
     }

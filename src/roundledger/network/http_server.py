@@ -282,11 +282,11 @@ class HttpServer:
             read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
             return self._service.dispatch(endpoint, read)
 
-        if self._find_sender_index(connection) is None:
+        if (index := self._find_sender_index(connection)) is None:
             connection.priority = Priority.BULK
         elif connection.priority is not Priority.ROUND:
             connection.priority = Priority.JOINING
-        await ObjectReply(connection, request.digest, read_range).send()
+        await ObjectReply(connection, request.digest, read_range, index).send()
 
     async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
         limits, endpoint = self._limits, binding.endpoint

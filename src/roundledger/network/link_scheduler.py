@@ -20,6 +20,7 @@ from roundledger.network.congestion import (
     is_congested,
     read_statistics,
 )
+from roundledger.network.relay_monitor import RelayMonitor
 from roundledger.protocol.replies import QueuedError
 from roundledger.protocol.rpc import Priority
 
@@ -44,6 +45,8 @@ MAX_SAMPLE_COUNT = 32
 DISTURBED_INTERVAL_COUNT = 3
 # The link is full while this many transfers wait for it, and its rate is known.
 MIN_FULL_TRANSFER_COUNT = 4
+# Deltas start faster than the link sends them by this factor, because a host may be slower.
+START_RATE_GAIN = 1.1
 
 
 class Flow:
@@ -136,6 +139,10 @@ class LinkScheduler:
         self._configured_rate = bytes_per_second and CONFIGURED_RATE_FRACTION * bytes_per_second
         self._total_rate = self._configured_rate
         self._controller = RateController()
+        self.relays = RelayMonitor()
+        self._next_start_time = 0.0
+        # By participant index, since the link was last idle.
+        self._start_times: dict[int, float] = {}
         self._queues = {priority: _PriorityQueues() for priority in Priority}
         self._free_time = 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -169,6 +176,12 @@ class LinkScheduler:
 
     def describe_overload(self) -> str | None:
         """Return a message for operators if transfers are waiting for a full link."""
+        now = asyncio.get_running_loop().time()
+        if self.relays.is_link_full(now) and (relay_rate := self.relays.get_link_rate(now)):
+            return (
+                f"its link, or those of most of its group, is full of uploads and their relays, "
+                f"of which it sends about {8e-6 * relay_rate:.0f} Mbit/s"
+            )
         if (
             not self._is_rate_known()
             or (count := self.count_waiting_transfers()) < MIN_FULL_TRANSFER_COUNT
@@ -213,6 +226,23 @@ class LinkScheduler:
         finally:
             timer.cancel()
         queues.started_count += 1
+
+    async def wait_for_start(self, participant_index: int, byte_count: int) -> None:
+        """Start hosts' deltas one by one on a full link, so that the first ones can upload early.
+
+        Only a participant's first download of a burst delays others.
+        """
+        now, max_seconds = asyncio.get_running_loop().time(), MAX_QUEUE_WAIT_MS / 1000
+        if not (rate := self.relays.get_link_rate(now) or self._configured_rate):
+            return
+        if self._next_start_time < now:
+            self._start_times.clear()
+        if (start_time := self._start_times.get(participant_index)) is None:
+            start_time = min(max(now, self._next_start_time), now + max_seconds)
+            self._start_times[participant_index] = start_time
+            self._next_start_time = start_time + byte_count / (START_RATE_GAIN * rate)
+        if start_time > now + BURST_SECONDS:
+            await asyncio.sleep(start_time - now)
 
     async def acquire_bytes(self, flow: Flow, priority: Priority, max_bytes: int) -> int:
         """Wait for a turn, and return how many of `max_bytes` to send now."""

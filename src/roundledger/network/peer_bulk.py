@@ -18,7 +18,7 @@ from functools import partial
 from itertools import islice
 from typing import TypeVar
 
-from roundledger.network.congestion import DeliveryProgress
+from roundledger.network.congestion import DeliveryProgress, TcpStatistics, read_statistics
 from roundledger.network.peer_connection import (
     FRAGMENT_BYTES,
     FRAME_HEADER,
@@ -85,6 +85,9 @@ class BulkConnection:
         connection = self._socket or self._connect()
         self._send_buffers(connection, [*headers, *message], timeout_ms)
         return self._receive_message(connection, timeout_ms)
+
+    def read_statistics(self) -> TcpStatistics | None:
+        return read_statistics(self._socket) if self._socket else None
 
     def is_expired(self) -> bool:
         """An idle connection sends no pings, so the peer closes it at its silence timeout."""
@@ -189,6 +192,8 @@ class BulkPool:
     """The threads and the connections for one peer. Only the event loop calls its methods."""
 
     def __init__(self, create_connection: Callable[[], BulkConnection]) -> None:
+        # Of the connection of the latest successful exchange, at its end.
+        self.statistics: TcpStatistics | None = None
         self._create_connection = create_connection
         # A silent peer must not occupy the threads that sync files.
         self._executor = ThreadPoolExecutor(MAX_CONNECTIONS_PER_PEER)
@@ -208,7 +213,7 @@ class BulkPool:
         is_reusable = False
         try:
             answer = await asyncio.wrap_future(future)
-            is_reusable = not self._is_closed
+            is_reusable, self.statistics = not self._is_closed, connection.read_statistics()
             return answer
         finally:
             self._busy.remove(connection)

@@ -9,12 +9,12 @@ announced first, so that the kernel can copy each fragment to its final position
 import asyncio
 import struct
 from abc import ABC, abstractmethod
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
-from roundledger.network.congestion import DeliveryProgress, read_statistics
+from roundledger.network.congestion import DeliveryProgress, TcpStatistics, read_statistics
 from roundledger.network.http_stream import allocate_buffer, receive_buffer
 from roundledger.network.link_scheduler import Flow, LinkScheduler
 from roundledger.network.peer_handshake import Handshake
@@ -27,6 +27,8 @@ from roundledger.protocol.rpc import Priority
 FRAME_HEADER = struct.Struct("<IQB")
 SMALL_MESSAGE_BYTES = 16 * 1024
 FRAGMENT_BYTES = 256 * 1024
+# On a slow link, a fragment takes this part of the interval between two ticks.
+_FRAGMENTS_PER_TICK = 16
 MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 # Longer than two retransmission timeouts.
@@ -86,16 +88,21 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self.close_reason: str | None = None
         self._handshake: Handshake | None = handshake
         self._settings = settings
+        self._tick_seconds = settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT
         self._silent_tick_count = 0
         self._is_write_scheduled = False
         self._is_writable = asyncio.Event()
         self._is_writable.set()
         self._outgoing: OrderedDict[int, tuple[FrameKind, deque[memoryview]]] = OrderedDict()
         self._paced_call_ids: set[int] = set()
+        # Paced messages of one priority leave in order, so that the first is not as late as all.
+        self._pacing_locks: defaultdict[Priority, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._peer_name = ""
         self._incoming: dict[int, _IncomingMessage] = {}
         self._last_send_time = self._last_fragment_time = self._last_delivery_time = 0.0
         self._delivery = DeliveryProgress()
+        self._fragment_bytes = FRAGMENT_BYTES
+        self._tick_statistics: TcpStatistics | None = None
         self._partial_header = b""
         self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
 
@@ -109,6 +116,10 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
 
     def handle_announcement(self, message_bytes: int) -> None:
         """Note that a large message is about to arrive."""
+        return
+
+    def handle_delivery(self, statistics: TcpStatistics, byte_count: int, seconds: float) -> None:
+        """Note how many bytes the peer has acknowledged since the previous tick."""
         return
 
     def send_message(
@@ -141,12 +152,13 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._transport.writelines([FRAME_HEADER.pack(rest_bytes, call_id, FrameKind.ANNOUNCE)])
         self._paced_call_ids.add(call_id)
         try:
-            while rest_bytes and self.close_reason is None:
-                byte_count = await link.acquire_bytes(flow, priority, rest_bytes)
-                rest_bytes, self._last_send_time = rest_bytes - byte_count, self.loop.time()
-                fragment = take_bytes(rest, byte_count)
-                self._write_frame(call_id, FrameKind.FRAGMENT if rest_bytes else kind, *fragment)
-                await self._is_writable.wait()
+            async with self._pacing_locks[priority]:
+                while rest_bytes and self.close_reason is None:
+                    byte_count = await link.acquire_bytes(flow, priority, rest_bytes)
+                    rest_bytes, self._last_send_time = rest_bytes - byte_count, self.loop.time()
+                    frame_kind = FrameKind.FRAGMENT if rest_bytes else kind
+                    self._write_frame(call_id, frame_kind, *take_bytes(rest, byte_count))
+                    await self._is_writable.wait()
         finally:
             self._paced_call_ids.remove(call_id)
             link.refund_credit(flow)
@@ -166,8 +178,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         return self._last_fragment_time if call_id in self._incoming else 0.0
 
     def get_delivery_time(self) -> float:
-        """Return when the kernel was last seen working off a backlog, or 0."""
-        return self._last_delivery_time
+        """Return when a backlog that delays all messages last advanced in either direction."""
+        return max(self._last_delivery_time, self._last_fragment_time)
 
     def is_receiving(self) -> bool:
         """Return whether a large message is incomplete, and has lately advanced."""
@@ -183,9 +195,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._schedule_tick()
-        self._transport.set_write_buffer_limits(high=FRAGMENT_BYTES // 4)
-        # Unsent bytes must wait in `_outgoing`, where small messages can pass them.
-        limit_unsent_bytes(transport.get_extra_info("socket"), FRAGMENT_BYTES)
+        self._set_fragment_size(FRAGMENT_BYTES)
         if self._handshake:
             self._write_frame(0, FrameKind.HANDSHAKE, self._handshake.build_hello())
 
@@ -303,7 +313,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
                 return
             self._last_send_time = self.loop.time()
             call_id, (kind, rest) = next(iter(self._outgoing.items()))
-            fragment = take_bytes(rest, FRAGMENT_BYTES)
+            fragment = take_bytes(rest, self._fragment_bytes)
             written_bytes += sum(map(len, fragment))
             if rest:
                 self._write_frame(call_id, FrameKind.FRAGMENT, *fragment)
@@ -315,15 +325,30 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self.loop.call_soon(self._continue_writing)
 
     def _schedule_tick(self) -> None:
-        interval_seconds = self._settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT
-        self._tick_timer = self.loop.call_later(interval_seconds, self._check_silence)
+        self._tick_timer = self.loop.call_later(self._tick_seconds, self._check_silence)
+
+    def _set_fragment_size(self, byte_count: int) -> None:
+        """Unsent bytes must wait in `_outgoing`, where small messages can pass them."""
+        self._fragment_bytes = byte_count
+        self._transport.set_write_buffer_limits(high=byte_count // 4)
+        limit_unsent_bytes(self._transport.get_extra_info("socket"), byte_count)
 
     def _observe_delivery(self) -> None:
         """On a full link, a fragment can take longer than a call's timeout to leave the kernel."""
         tcp_socket = self._transport.get_extra_info("socket")
-        statistics = read_statistics(tcp_socket)
-        if statistics and statistics.unsent_bytes and self._delivery.has_advanced(tcp_socket):
+        before, after = self._tick_statistics, read_statistics(tcp_socket)
+        self._tick_statistics = after
+        if after and after.unsent_bytes and self._delivery.has_advanced(tcp_socket):
             self._last_send_time = self._last_delivery_time = self.loop.time()
+        if before and after:
+            delivered_bytes = after.acknowledged_bytes - before.acknowledged_bytes
+            self.handle_delivery(after, delivered_bytes, self._tick_seconds)
+            byte_count = delivered_bytes // _FRAGMENTS_PER_TICK
+            if not (before.unsent_bytes and after.unsent_bytes):  # The link may be faster.
+                byte_count = max(byte_count, self._fragment_bytes)
+            byte_count = min(FRAGMENT_BYTES, max(SMALL_MESSAGE_BYTES, byte_count))
+            if byte_count != self._fragment_bytes:
+                self._set_fragment_size(byte_count)
 
     def _check_silence(self) -> None:
         # Counting ticks instead of time keeps a pause of this process from closing connections.

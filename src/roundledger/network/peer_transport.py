@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import aiohappyeyeballs
 
+from roundledger.network.congestion import TcpStatistics
 from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.peer_bulk import MIN_BULK_REQUEST_BYTES, BulkConnection, BulkPool
 from roundledger.network.peer_connection import (
@@ -19,6 +20,11 @@ from roundledger.network.peer_connection import (
     PeerConnection,
 )
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
+from roundledger.network.relay_monitor import (
+    MAX_SATURATED_BYTES_PER_SECOND,
+    RelayMonitor,
+    is_saturated,
+)
 from roundledger.network.resolver import resolve_host
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import is_loopback, parse_address
@@ -42,14 +48,20 @@ class _PendingCall:
     answer: asyncio.Future[tuple[int, Buffer]]
     timeout_ms: int
     timer: asyncio.TimerHandle
-    sent_time: float = 0.0
+    sent_time: float
 
 
 class _CallerConnection(PeerConnection):
     def __init__(
-        self, node_name: str, identity: PeerIdentity, settings: PeerSettings, bulk_pool: BulkPool
+        self,
+        node_name: str,
+        identity: PeerIdentity,
+        settings: PeerSettings,
+        bulk_pool: BulkPool,
+        relays: RelayMonitor,
     ) -> None:
         super().__init__(Handshake(identity, node_name), settings)
+        self._relays = relays
         # It ends with this connection, whose pings detect a lost or restarted peer for both.
         self._bulk_pool = bulk_pool
         self._node_name = node_name
@@ -68,7 +80,8 @@ class _CallerConnection(PeerConnection):
             raise UnavailableError(f"{self._node_name}: {self.close_reason}")
         call_id = next(self._call_ids)
         timer = self.loop.call_later(timeout_ms / 1000, self._check_timeout, call_id)
-        call = self._calls[call_id] = _PendingCall(self.loop.create_future(), timeout_ms, timer)
+        call = _PendingCall(self.loop.create_future(), timeout_ms, timer, self.loop.time())
+        self._calls[call_id] = call
         try:
             if link:
                 message = prefix, *body
@@ -88,14 +101,27 @@ class _CallerConnection(PeerConnection):
     async def exchange_bulk(
         self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int
     ) -> tuple[int, Buffer]:
-        """Like `exchange`, on a thread if one is free. The answer must be a small message."""
-        if not self._bulk_pool.has_capacity():
+        """Like `exchange`, on a thread if one is free. The answer must be a small message.
+
+        On a saturated path, further connections would only take the shares of uploads.
+        """
+        start_time, pool = self.loop.time(), self._bulk_pool
+        if not pool.has_capacity() or self._relays.was_saturated(self._node_name, start_time):
             return await self.exchange(prefix, body, timeout_ms)
         try:
-            return await self._bulk_pool.exchange([prefix, *body], timeout_ms)
+            answer = await pool.exchange([prefix, *body], timeout_ms)
         except (OSError, VerificationError) as error:
             reason = self.close_reason or f"{error} ({timeout_ms=})"
             raise UnavailableError(f"{self._node_name}: {reason}") from error
+        if pool.statistics and (seconds := self.loop.time() - start_time) > self._tick_seconds:
+            self.handle_delivery(pool.statistics, sum(map(len, body)), seconds)
+        return answer
+
+    def handle_delivery(self, statistics: TcpStatistics, byte_count: int, seconds: float) -> None:
+        if is_saturated(statistics, byte_count, seconds):
+            self._relays.record_saturation(self._node_name, byte_count / seconds, self.loop.time())
+        elif byte_count > MAX_SATURATED_BYTES_PER_SECOND * seconds:
+            self._relays.record_headroom(self._node_name)
 
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         if (call := self._calls.get(call_id)) and not call.answer.done():
@@ -112,8 +138,8 @@ class _CallerConnection(PeerConnection):
 
     def _check_timeout(self, call_id: int) -> None:
         call = self._calls[call_id]
-        # The end of a large request may still be in the kernel, behind a bounded backlog.
-        drain_end_time = call.sent_time and call.sent_time + MAX_DRAIN_SECONDS
+        # The request or its reply may still be in a kernel, behind a bounded backlog.
+        drain_end_time = call.sent_time + MAX_DRAIN_SECONDS
         sent_time = max(call.sent_time, min(self.get_delivery_time(), drain_end_time))
         deadline = max(sent_time, self.get_progress_time(call_id)) + call.timeout_ms / 1000
         if deadline > self.loop.time():
@@ -172,6 +198,8 @@ class PeerTransport:
         prefix = b"%b\0%c" % (endpoint.name.encode(), call_priority.get())
         # Large requests of consensus, such as snapshots, are no `BulkMessage`, and never wait.
         is_relay = isinstance(request, BulkMessage) and body_bytes > SMALL_MESSAGE_BYTES
+        if is_relay:
+            self._link.relays.add_peer(node_name)
         if is_relay and self._link.is_paced(Priority.ROUND):
             kind, data = await connection.exchange(prefix, body, timeout_ms, self._link)
         else:
@@ -251,7 +279,9 @@ class PeerTransport:
             return BulkConnection(address, handshake, self._settings, self._tls_context)
 
         bulk_pool = BulkPool(create_bulk_connection)
-        connection = _CallerConnection(node_name, self._identity, self._settings, bulk_pool)
+        connection = _CallerConnection(
+            node_name, self._identity, self._settings, bulk_pool, self._link.relays
+        )
         try:
             await asyncio.get_running_loop().create_connection(
                 lambda: connection,

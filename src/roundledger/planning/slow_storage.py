@@ -9,10 +9,13 @@ from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.rpc import NodeRole
 
 # An upload of several stripes counts as continuing for this share of a round after each stripe.
 PROGRESS_ROUND_FRACTION = 1 / 30
+# If most of a group is slow, the next round would get no more, and its links would idle until then.
+MAX_OVERLOAD_DELAY_ROUNDS = 4
 
 
 class _Upload(NamedTuple):
@@ -34,6 +37,8 @@ class SlowStorageGuard:
         self._lost_ms = 0
         # Its value when no aggregator had any.
         self._settled_lost_ms = 0
+        # The part after the deadline in which most of a group had them.
+        self._overload_ms = 0
         self._last_plan_ms = 0
         # By host index, in a run with several stripes.
         self._uploads: dict[int, _Upload] = {}
@@ -58,17 +63,26 @@ class SlowStorageGuard:
             return None
         state = self._state
         slow_indexes = sorted(index for index, end in self._expiry_ms.items() if end > time_ms)
+        is_overloaded = bool(slow_indexes) and any(
+            len(set(group).intersection(slow_indexes)) >= compute_majority(len(group))
+            for group in state.manifest.stripe_groups
+        )
         if round_.open_index != self._open_index:
             self._open_index, self._uploads = round_.open_index, {}
-            self._lost_ms = self._settled_lost_ms = 0
+            self._lost_ms = self._settled_lost_ms = self._overload_ms = 0
         elif slow_indexes:
             self._lost_ms += time_ms - self._last_plan_ms
+            if is_overloaded:
+                self._overload_ms += max(0, time_ms - max(self._last_plan_ms, round_.deadline_ms))
         else:
             self._settled_lost_ms = self._lost_ms
         self._last_plan_ms = time_ms
         delay_ms = time_ms - round_.deadline_ms
         is_complete = round_.contribution_count >= len(state.active_hosts)
-        if is_complete or not 0 <= delay_ms < state.policy.round_ms:
+        max_delay_ms = MAX_OVERLOAD_DELAY_ROUNDS * state.policy.round_ms
+        if not is_overloaded:
+            max_delay_ms = min(max_delay_ms, state.policy.round_ms + self._overload_ms)
+        if is_complete or not 0 <= delay_ms < max_delay_ms:
             return None
         if not slow_indexes and not any(
             time_ms < upload.progress_end_ms and delay_ms < self._lost_ms - upload.start_lost_ms

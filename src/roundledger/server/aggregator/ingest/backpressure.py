@@ -5,10 +5,12 @@ See journal/upload-path.md.
 """
 
 import asyncio
+from collections.abc import Hashable
 from weakref import WeakValueDictionary
 
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.rpc import caller_address
+from roundledger.server.aggregator.ingest.admission import UploadAdmission
 from roundledger.server.waiting import ChangeNotifier
 
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
@@ -25,7 +27,7 @@ class WriteBacklog:
     """
 
     def __init__(self, stripe_count: int) -> None:
-        self._byte_count = 0
+        self.admission = UploadAdmission()
         self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
         self._changes = ChangeNotifier()
         self._waiting_count = 0
@@ -33,11 +35,9 @@ class WriteBacklog:
         # Waiting uploads are unauthenticated, so one address must not fill the queue of `_permits`.
         self._address_permits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
-    def add_bytes(self, byte_count: int) -> None:
-        self._byte_count += byte_count
-
-    def remove_bytes(self, byte_count: int) -> None:
-        self._byte_count -= byte_count
+    def finish_write(self, write_id: Hashable, *, is_durable: bool) -> None:
+        """End what `admission.start_write` has begun."""
+        self.admission.finish_write(write_id, is_durable=is_durable)
         self._changes.notify()
 
     async def wait_for_capacity(self) -> None:
@@ -56,4 +56,4 @@ class WriteBacklog:
             self._waiting_count -= 1
 
     def _has_capacity(self) -> bool:
-        return self._byte_count < self._max_bytes
+        return self.admission.backlog_bytes < self._max_bytes

@@ -28,6 +28,8 @@ MIN_ADOPTION_INTERVAL_MS = 500
 # A header is accepted only after its last stripe, so an update of many stripes waits much longer.
 ADOPTION_INTERVAL_MS_PER_STRIPE = 200
 MAX_ADOPTION_REMAINING_FRACTION = 1 / 4
+# On full links, every write is slow, and the questions about it would slow it further.
+CONGESTED_ADOPTION_ROUND_FRACTION = 1 / 2
 # In the last part of a round, a host may send a second copy although the first is still arriving.
 RESEND_ROUND_FRACTION = 1 / 8
 WRITER_SEARCH_TIMEOUT_MS = 1_000
@@ -49,6 +51,7 @@ class Replicator:
         self._pending = pending
         self._reportable = reportable
         self._backlog = backlog
+        self.admission = backlog.admission
         self.relay = Relay(store.stripe, store.ledger, peers, self._store_own_updates)
 
     def has_payload(self, header: Header) -> bool:
@@ -62,7 +65,8 @@ class Replicator:
         """Return whether a peer is relaying the update over a busy link, with time to finish."""
         state, peers = self._store.ledger.state, self._peers
         is_late = compute_remaining_ms(state) < RESEND_ROUND_FRACTION * state.policy.round_ms
-        if is_late or not peers.is_receiving():
+        is_congested = self.admission.is_congested()
+        if not is_congested and (is_late or not peers.is_receiving()):
             return False
         flags: list[bool] = []
 
@@ -70,7 +74,7 @@ class Replicator:
             flags.extend(await self._ask_member(name, (header,), state.log_index))
 
         with suppress(TimeoutError):
-            async with asyncio.timeout(WRITER_SEARCH_TIMEOUT_MS / 1000):
+            async with asyncio.timeout(None if is_congested else WRITER_SEARCH_TIMEOUT_MS / 1000):
                 await run_concurrently(map(ask_peer, peers.peer_names))
         return any(flags)
 
@@ -123,6 +127,9 @@ class Replicator:
                     await self._adopt_updates(batch)
 
     def _compute_adoption_interval_ms(self) -> float:
+        if self.admission.is_congested():
+            round_ms = self._store.ledger.state.policy.round_ms
+            return max(MIN_ADOPTION_INTERVAL_MS, CONGESTED_ADOPTION_ROUND_FRACTION * round_ms)
         interval_ms = min(
             ADOPTION_INTERVAL_MS_PER_STRIPE * self._store.stripe.recipe.stripe_count,
             MAX_ADOPTION_REMAINING_FRACTION * compute_remaining_ms(self._store.ledger.state),
@@ -210,14 +217,14 @@ class Replicator:
     def _start_write(self, pending: PendingUpdate, stored: StoredObject) -> None:
         if pending.stage is Stage.UNCONFIRMED:
             pending.enter_stage(Stage.REPLICATING)
-            self._backlog.add_bytes(len(stored.data))
-            on_outcome = partial(self._finish_write, pending, len(stored.data))
+            self.admission.start_write(id(pending), len(stored.data))
+            on_outcome = partial(self._finish_write, pending)
             self.relay.replicate(
                 RelayedUpdate(pending.header, stored, pending.log_index), on_outcome
             )
 
-    def _finish_write(self, pending: PendingUpdate, byte_count: int, is_durable: bool) -> None:
-        self._backlog.remove_bytes(byte_count)
+    def _finish_write(self, pending: PendingUpdate, is_durable: bool) -> None:
+        self._backlog.finish_write(id(pending), is_durable=is_durable)
         if is_durable:
             self._confirm_update(pending)
         else:

@@ -41,11 +41,14 @@ class UploadHandler:
         self._stripe = store.stripe
         self._ledger = store.ledger
         self._replicator = replicator
+        self._admission = replicator.admission
         self._pending = pending
         self._detector = detector
         self._limiter = KeyLimiter(lambda: store.ledger.state.position)
 
     async def handle_upload(self, upload: StripeUpload) -> UploadReply:
+        round_ms = self._ledger.state.policy.round_ms
+        self._admission.update_parameters(self._stripe.payload_bytes, round_ms)
         request_count = 1 + len(upload.payload) // BYTES_PER_REQUEST
         async with self._limiter.track_request(
             upload.header.body.executor_index, request_count
@@ -65,7 +68,7 @@ class UploadHandler:
             if progress.is_authenticated:
                 await self._detector.keep_header(upload.header)
             raise
-        reply = UploadReply(self._ledger.state.position, status)
+        reply = UploadReply(self._ledger.state.position, status, self._admission.is_congested())
         if status is ContributionStatus.SUPERSEDED:
             await self._detector.keep_header(upload.header)
         return reply
@@ -90,7 +93,7 @@ class UploadHandler:
                 case Step.STORE:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:
-                        await self._request_payload(upload.header)
+                        await self._request_payload(upload)
                     progress.pending = await self._store_update(upload, update, check_digest)
                     progress.is_written = True
                 case Step.FETCH_FINAL_ROUND:
@@ -114,15 +117,21 @@ class UploadHandler:
         stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
         return verify_update(stripe, upload.header, upload.proof.siblings, upload.payload)
 
-    async def _request_payload(self, header: SignedHeader) -> NoReturn:
+    async def _request_payload(self, upload: StripeUpload) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
+        header, admission = upload.header, self._admission
         await self._store.space.measure_disk()
         if not self._store.has_room_for_update(header.body.slot.round_number):
             raise UnavailableError(
                 "this aggregator's disk is full",
                 retry_after_ms=self._stripe.settings.retry_interval_ms,
             )
-        if await self._replicator.is_written_elsewhere(header):
+        if upload.queue_wait_ms:
+            wait_ms = min(upload.queue_wait_ms, MAX_WAIT_MS)
+            await admission.wait_for_turn(header.body, self._stripe.index, wait_ms)
+        elif admission.is_overloaded():
+            raise admission.build_queued_error()
+        elif await self._replicator.is_written_elsewhere(header):
             raise QueuedError(
                 "another aggregator has this stripe, and is relaying it over a full link",
                 retry_after_ms=ARRIVAL_RETRY_MS,
