@@ -178,6 +178,7 @@ class Host:
         execution = await self._compute_update(job)
         if self._deadline_ms is not None:
             self._priorities.expect_slot(self._deadline_ms / 1000)
+            context.downloader.prefetch_deltas(job.slot.round_number, self._get_remaining_ms())
         header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
         if refusal := await self._register_header(header, job):
             context.emit_event(RequestFailed(refusal))
