@@ -258,6 +258,7 @@ def test_only_contributions_that_read_removed_data_are_no_references():
     cluster = test_mistakes.create_audited_cluster(recipe=build_decoder_recipe())
     chunk_bytes = cluster.run.manifest.recipe.dataset.chunk_bytes
     program, execute_slot = Mock(recipe=cluster.run.manifest.recipe), AsyncMock(return_value=Mock())
+    program.amend_training.return_value = program
     program.get_data_ranges = lambda _, i: [range(i * chunk_bytes, (i + 1) * chunk_bytes)]
 
     async def run_scenario():

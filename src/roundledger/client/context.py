@@ -39,6 +39,7 @@ from roundledger.training.execution import CorruptInputError, ExecutionFailedErr
 from roundledger.training.jit import view_read_only
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
+from roundledger.training.step_trace import StoreValue, keep_value
 from roundledger.training.weights import Weights
 
 T = TypeVar("T")
@@ -89,6 +90,7 @@ class RunResources:
         import_release(recipe.program.name)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
+        self.store_value: StoreValue = keep_value  # For the values of a trace.
         self.exclusions = KnownExclusions(run.manifest.format_version)
         # Unless a caller sets this, its participants fetch no certificates.
         self.certificate_store: CertificateStore | None = None

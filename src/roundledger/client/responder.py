@@ -90,6 +90,7 @@ class DisputeResponder:
             weights,
             dataset,
             self._signed_result,
+            context.resources.store_value,
         )
 
     async def _build_move(self, question: Question) -> MoveRequest:

@@ -35,7 +35,7 @@ from roundledger.training.execution import (
     run_to_completion,
 )
 from roundledger.training.program import Program
-from roundledger.training.step_trace import StepTrace
+from roundledger.training.step_trace import StepTrace, StoreValue, keep_value
 from roundledger.training.weights import Weights
 
 
@@ -59,6 +59,7 @@ class Party:
     dataset: Dataset
     # What the party signed in its header or challenge. None: a restart lost the challenge.
     signed_result: SlotResult | None = None
+    store_value: StoreValue = keep_value
     _execution: Execution | None = field(default=None, init=False)
     _step_trace: StepTrace | None = field(default=None, init=False)
 
@@ -103,7 +104,9 @@ class Party:
     def _trace_step(self, step_index: int) -> Computation[StepTrace]:
         if self._step_trace is None or self._step_trace.step_index != step_index:
             self._step_trace = None  # Frees its values before the next trace allocates its own.
-            trace = StepTrace(self.program, self.slot, self.weights, self.dataset, step_index)
+            trace = StepTrace(
+                self.program, self.slot, self.weights, self.dataset, step_index, self.store_value
+            )
             execution = yield from self.recompute_slot()
             yield from trace.run_steps()
             digest = trace.compute_state_digest(self.program.count_operations(step_index))
