@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.owner.placement import choose_aggregator_count, plan_placement
+from roundledger.owner.placement import choose_aggregator_count, choose_stripe_count, plan_placement
 from roundledger.owner.settings import ClusterSettings
 
 
@@ -26,3 +26,21 @@ def test_a_large_model_gets_several_processes_per_machine(
     hosts = [node.host for node in placement.nodes if node.name.startswith("aggregator")]
     assert len(hosts) == aggregator_count
     assert {len({hosts[index] for index in group}) for group in placement.stripe_groups} == {3}
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "parameter_count", "requested_count", "stripe_count"),
+    [
+        (3, 1_236_000_000, 1, 16),
+        (5, 1_236_000_000, 1, 16),
+        (40, 1_236_000_000, 1, 22),
+        (12, 135_000_000, 1, 7),
+        (12, 135_000_000, 6, 6),
+        (5, 3_000_000, 1, 1),
+    ],
+)
+def test_stripes_load_the_given_machines_evenly(
+    machine_count, parameter_count, requested_count, stripe_count
+):
+    cluster = ClusterSettings(machines=tuple(f"m{index}" for index in range(machine_count)))
+    assert choose_stripe_count(cluster, parameter_count, requested_count) == stripe_count

@@ -13,12 +13,17 @@ from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.owner.forecast.audits import AuditForecast
+    from roundledger.owner.forecast.capacity import CapacityForecast, MonthlyCost
     from roundledger.owner.forecast.disks import DiskForecast
     from roundledger.owner.forecast.pace import PaceLimit
     from roundledger.owner.forecast.resources import ResourceForecast
+    from roundledger.owner.settings import RunSettings
+    from roundledger.protocol.recipe import Recipe
 
 MIN_DEFAULT_AUDITORS = 3
 DEFAULT_HOSTS_PER_AUDITOR = 100
+COST_MONTHS = (1, 12)
+TOKENS_PER_PARAMETER = 20
 
 
 def plan_run(
@@ -60,39 +65,31 @@ def plan_run(
     aggregator_mbit: Annotated[
         float, typer.Option(help="What one aggregator can verify and store, in Mbit/s.")
     ] = 1200,
+    server_cores: Annotated[float, typer.Option(help="The cores of one server.")] = 8,
+    server_gb: Annotated[float, typer.Option(help="The memory of one server, in GB.")] = 32,
+    server_price: Annotated[float, typer.Option(help="Of one server, per month.")] = 0,
+    disk_price: Annotated[float, typer.Option(help="Of 1 TB of its disk, per month.")] = 0,
+    egress_price: Annotated[float, typer.Option(help="Of 1 TB that leaves the servers.")] = 0,
+    archive_price: Annotated[float, typer.Option(help="Of 1 TB in a bucket, per month.")] = 0,
     as_json: JsonOption = False,
 ) -> None:
-    """Forecast the pace, what an audit capacity buys, and the bandwidth and storage per day."""
+    """Forecast the pace, what an audit capacity buys, the servers, the traffic and the cost."""
     from msgspec.structs import asdict, replace
 
     from roundledger.ledger.audits.explanations import describe_assurance
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.fixed_settings import check_fixed_settings
+    from roundledger.owner.forecast import capacity
     from roundledger.owner.forecast.audits import forecast_audits
     from roundledger.owner.forecast.deltas import recommend_delta
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.pace import Links, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
-    from roundledger.owner.models import prepare_model
-    from roundledger.owner.placement import choose_aggregator_count
-    from roundledger.owner.settings import RunSettings
-    from roundledger.storage.settings_files import read_settings
+    from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
 
     links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
-    settings, recipe = RunSettings(), None
-    if source is not None:
-        path = RunDirectory(source).run_file_path if source.is_dir() else source
-        settings = read_settings(path, RunSettings)
-        manifest = check_fixed_settings(path, settings)
-        if model := prepare_model(path.parent, settings):
-            recipe = model.draft
-        if manifest:
-            cluster = replace(settings.cluster, aggregator_count=manifest.aggregator_count)
-        else:
-            draft = recipe or settings.training.build_recipe()
-            cluster = choose_aggregator_count(settings.cluster, draft)
-        settings = replace(settings, cluster=cluster)
+    size = capacity.ServerSize(server_cores, server_gb)
+    prices = capacity.Prices(server_price, disk_price, egress_price, archive_price)
+    settings, recipe = _read_run(source)
     if audit_rate is not None:
         if not 0 <= audit_rate <= 1:
             raise ConfigurationError(f"--audit-rate={audit_rate} is not in 0..1")
@@ -104,17 +101,29 @@ def plan_run(
     if auditing_share is None:
         auditing_share = 0 if audits_per_round else 1
     duties = tuple(seconds / settings.rounds.round_seconds for seconds in compute_seconds or ())
+    hosts, duties, slow_count = _omit_slow_hosts(hosts, duties)
     workload = Workload(
         hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
     )
+    cluster, is_large = settings.cluster, recipe.parameter_count > MAX_PARAMETERS_PER_PROCESS
+    if is_large and not (cluster.machines or cluster.aggregator_count):
+        settings = capacity.assume_machines(settings, recipe, workload, links, size)
     resources = forecast_resources(settings, workload, recipe)
     disks = forecast_disks(settings, hosts, recipe)
     audits = forecast_audits(settings.build_policy(), workload)
-    if limits := list_pace_limits(settings, workload, links, resources, audits):
+    servers = capacity.forecast_capacity(settings, recipe, workload, links, size)
+    server_count = max(servers.server_count, len(settings.cluster.machines))
+    costs = [
+        capacity.forecast_cost(settings, prices, server_count, resources, disks, month)
+        for month in (COST_MONTHS if any(vars(prices).values()) else ())
+    ]
+    limits = list_pace_limits(settings, workload, links, resources, audits)
+    limits += capacity.list_server_limits(settings, servers, size)
+    if limits := sorted(limits, key=lambda limit: limit.pace):
         audits = replace(audits, pace=limits[0].pace, pace_limit=limits[0].reason)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     delta, delta_lines = None, []
-    if (recipe or settings.training.build_recipe()).delta_codec.name.is_sparse:
+    if recipe.delta_codec.name.is_sparse:
         delta = recommend_delta(
             resources.parameter_count,
             settings.rounds.round_seconds,
@@ -131,6 +140,9 @@ def plan_run(
             **asdict(audits),
             **asdict(resources),
             **asdict(disks),
+            **asdict(servers),
+            "monthly_costs": costs,
+            "slow_host_count": slow_count,
             "ledger_bytes_per_day": ledger_bytes,
             "pace_limits": limits,
             "recommended_delta": delta,
@@ -138,6 +150,7 @@ def plan_run(
         describe_assurance(settings.audits.build_policy()),
         f"{hosts:,} hosts with {dropout:.0%} dropout, of which {auditing_share:.0%} audit, and "
         f"{auditors:,} dedicated auditors with {audits_per_round:,g} audits per round:",
+        *([f"  {slow_count:,} further hosts are too slow for a round."] if slow_count else []),
         *_describe_pace(audits.pace, limits),
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
@@ -145,10 +158,47 @@ def plan_run(
         *_format_rows(_describe_resources(resources, ledger_bytes)),
         "Disk space of the aggregators, besides that growth:",
         *_format_rows(_describe_disks(disks)),
+        f"Servers with {server_cores:g} cores and {server_gb:g} GB, besides a referee's device:",
+        *_format_rows(_describe_servers(servers, disks) | _describe_costs(costs)),
         *delta_lines,
         "The pace assumes that the disks and the archive keep up, and that no node fails.",
         as_json=as_json,
     )
+
+
+def _read_run(source: Path | None) -> tuple[RunSettings, Recipe]:
+    """A signed run has its own recipe and layout, and any other those that `init` would choose."""
+    from msgspec.structs import replace
+
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.fixed_settings import check_fixed_settings
+    from roundledger.owner.models import prepare_model
+    from roundledger.owner.placement import choose_aggregator_count
+    from roundledger.owner.settings import RunSettings
+    from roundledger.storage.settings_files import read_settings
+
+    if source is None:
+        return RunSettings(), RunSettings().training.build_recipe()
+    path = RunDirectory(source).run_file_path if source.is_dir() else source
+    settings = read_settings(path, RunSettings)
+    if manifest := check_fixed_settings(path, settings):
+        cluster = replace(settings.cluster, aggregator_count=manifest.aggregator_count)
+        return replace(settings, cluster=cluster), manifest.recipe
+    model = prepare_model(path.parent, settings)
+    recipe = model.draft if model else settings.training.build_recipe()
+    return replace(settings, cluster=choose_aggregator_count(settings.cluster, recipe)), recipe
+
+
+def _omit_slow_hosts(
+    host_count: int, duties: tuple[float, ...]
+) -> tuple[int, tuple[float, ...], int]:
+    """Return the hosts and the classes that finish within a round, and the other hosts."""
+    from roundledger.owner.forecast.fleet import MAX_DUTY
+
+    if not (fast_duties := tuple(duty for duty in duties if not duty > MAX_DUTY)):
+        return host_count, duties, 0
+    slow_count = max(0, host_count) * (len(duties) - len(fast_duties)) // len(duties)
+    return host_count - slow_count, fast_duties, slow_count
 
 
 def _format_rows(rows: dict[str, str]) -> list[str]:
@@ -179,7 +229,13 @@ def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str,
 def _describe_resources(forecast: ResourceForecast, ledger_bytes: int) -> dict[str, str]:
     from rich.filesize import decimal as format_bytes
 
-    return {
+    rows = {}
+    if tokens := forecast.tokens_per_day:
+        days = TOKENS_PER_PARAMETER * forecast.parameter_count / tokens
+        rows["tokens"] = (
+            f"{tokens:,}, so {TOKENS_PER_PARAMETER} per parameter take {days:,.1f} days"
+        )
+    return rows | {
         "each round": f"an update of {format_bytes(forecast.update_bytes)} per host, and "
         f"a delta of {format_bytes(forecast.delta_bytes)}",
         "each host": f"{format_bytes(forecast.host_upload_bytes_per_day)} up, "
@@ -221,3 +277,25 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
             "on all aggregators"
         )
     return rows
+
+
+def _describe_servers(forecast: CapacityForecast, disks: DiskForecast) -> dict[str, str]:
+    from rich.filesize import decimal as format_bytes
+
+    return {
+        "needed": f"{forecast.server_count}, with together {forecast.core_count:,} cores, "
+        f"{format_bytes(forecast.memory_bytes)} of memory in use and "
+        f"{format_bytes(disks.total_disk_bytes)} of disk",
+        "each round": f"{forecast.core_seconds_per_round:,.0f} core-seconds",
+        "peak bandwidth": f"{forecast.peak_ingress_mbit:,.0f} Mbit/s in and "
+        f"{forecast.peak_egress_mbit:,.0f} Mbit/s out, on all servers",
+        "each host's month": f"{format_bytes(forecast.host_bytes_per_month)}, up and down together",
+    }
+
+
+def _describe_costs(costs: list[MonthlyCost]) -> dict[str, str]:
+    return {
+        f"cost of month {item.month}": f"{item.total:,.0f}: servers {item.servers:,.0f}, disks "
+        f"{item.disks:,.0f}, egress {item.egress:,.0f}, archive {item.archive:,.0f}"
+        for item in costs
+    }

@@ -1,6 +1,7 @@
 """Assigns nodes to machines and ports, and stripes to aggregators."""
 
 import ipaddress
+import math
 import re
 from collections import Counter
 from dataclasses import dataclass
@@ -23,6 +24,11 @@ LOOPBACK_HOST = "127.0.0.1"
 MAX_PARAMETERS_PER_PROCESS = 320_000_000
 # One thread derives a stripe. See journal/fixed-cost-of-a-stripe.md.
 MAX_STRIPE_PARAMETERS = 80_000_000
+# Small stripes take their optimizer steps in parallel, but each costs a request per host and round.
+SMALL_STRIPE_PARAMETERS, MAX_SMALL_STRIPE_COUNT = 2**25, 8
+MIN_STRIPE_PARAMETERS = 2**23
+# The fullest machine's stripes over the mean.
+MAX_IMBALANCE = 1.25
 _HOST_NAME = re.compile(r"(?=.{1,253}$)([a-z0-9_-]{1,63}\.)*(?![0-9]+$)[a-z0-9_-]{1,63}")
 
 
@@ -112,6 +118,27 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     _check_separate_machines(stripe_groups, len(hosts))
     uses_tls = cluster.tls_on_loopback or not is_loopback(hosts[0])
     return Placement(tuple(nodes), stripe_groups, uses_tls)
+
+
+def choose_stripe_count(
+    cluster: ClusterSettings, parameter_count: int, requested_count: int
+) -> int:
+    """Unless `requested_count` exceeds 1, add stripes until the machines hold similar shares."""
+    min_count = max(
+        min(-(-parameter_count // SMALL_STRIPE_PARAMETERS), MAX_SMALL_STRIPE_COUNT),
+        -(-parameter_count // MAX_STRIPE_PARAMETERS),
+    )
+    machine_count = max(1, len(cluster.machines))
+    copy_count = cluster.copy_count or cluster.replica_count or DEFAULT_COPY_COUNT
+
+    def is_balanced(stripe_count: int) -> bool:
+        mean_count = stripe_count * copy_count / machine_count
+        return math.ceil(mean_count) <= MAX_IMBALANCE * mean_count
+
+    if requested_count > 1:
+        return max(requested_count, min_count)
+    counts = range(min_count, parameter_count // MIN_STRIPE_PARAMETERS + 1)
+    return next(filter(is_balanced, counts), max(counts, default=min_count))
 
 
 def choose_aggregator_count(cluster: ClusterSettings, recipe: Recipe) -> ClusterSettings:

@@ -115,7 +115,7 @@ def forecast_audits(
 
 def _estimate_load(policy: Policy, workload: Workload) -> float:
     """Return roughly the audits that full pace needs, over the audit capacity."""
-    audits, contribution_count = policy.audit, workload.host_count * (1 - workload.dropout_rate)
+    audits, contribution_count = policy.audit, workload.contribution_count
     demand = max(1, contribution_count * audits.sample_ppm / MILLION) + audits.screen_count
     if audits.coverage is not Coverage.NONE:
         demand += contribution_count / policy.history_bound

@@ -20,6 +20,8 @@ class DiskForecast(Struct, frozen=True):
     # On the fullest machine: the least with which rounds open, and enough for the history bound.
     min_disk_bytes: int
     history_bound_disk_bytes: int
+    # The latter on all machines together.
+    total_disk_bytes: int
     # On all aggregators: the deltas and stored weights, and either the parities of archived rounds
     # or what retention leaves of old ones.
     permanent_bytes_per_day: int
@@ -49,7 +51,7 @@ def forecast_disks(
                 totals[machines[index]] += round(count_bytes(stripe))
         return totals
 
-    def count_disk_bytes(non_final_count: int, unarchived_count: int) -> int:
+    def count_disk_bytes(non_final_count: int, unarchived_count: int) -> Counter[str]:
         """Return the space with which a new round opens while those rounds are stored."""
 
         def count_stripe_bytes(stripe: StripeSizes) -> int:
@@ -67,7 +69,7 @@ def forecast_disks(
         totals = sum_by_machine(count_stripe_bytes)
         for machine in machines.values():
             totals[machine] += aggregator.min_free_bytes
-        return max(totals.values())
+        return totals
 
     # Uploading a round takes up to one round length.
     unarchived_count = 1 + math.ceil(aggregator.archive_durability_ms / 1000 / rounds.round_seconds)
@@ -96,9 +98,11 @@ def forecast_disks(
         lambda stripe: min(stripe.weights_bytes, host_count * stripe.payload_bytes)
     )
     round_bytes = host_count * sum(stripe.payload_bytes for stripe in stripes)
+    bound_bytes = count_disk_bytes(rounds.history_bound - 1, unarchived_count)
     return DiskForecast(
-        count_disk_bytes(0, 0),
-        count_disk_bytes(rounds.history_bound - 1, unarchived_count),
+        max(count_disk_bytes(0, 0).values()),
+        max(bound_bytes.values()),
+        bound_bytes.total(),
         round(permanent_bytes.total() * SECONDS_PER_DAY / rounds.round_seconds),
         aggregator.retention_rounds and aggregator.retention_rounds * round_bytes,
         aggregator.keep_backups

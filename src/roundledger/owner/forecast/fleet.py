@@ -52,6 +52,10 @@ class Workload:
             )
 
     @property
+    def contribution_count(self) -> float:
+        return self.host_count * (1 - self.dropout_rate)
+
+    @property
     def participant_count(self) -> int:
         return self.host_count + self.auditor_count
 

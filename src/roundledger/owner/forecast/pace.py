@@ -84,12 +84,11 @@ def _iterate_round_times(
     ingress_mbit = resources.ingress_bytes_per_day * mbit_per_daily_byte
     stored_mbit = resources.aggregator_storage_bytes_per_day * mbit_per_daily_byte
     audit_seconds = settings.audits.audit_rate * (AUDITED_LEADER_SECONDS - SAMPLED_LEADER_SECONDS)
-    contribution_count = workload.host_count * (1 - workload.dropout_rate)
     queues = {
         "the servers receive the updates (--server-mbit)": ingress_mbit / links.server_mbit,
         "the fullest aggregator stores its share (--aggregator-mbit, aggregator_count)": stored_mbit
         / links.aggregator_mbit,
-        "the leader logs the contributions (--hosts)": contribution_count
+        "the leader logs the contributions (--hosts)": workload.contribution_count
         * (SAMPLED_LEADER_SECONDS + audit_seconds),
     }
     for description, seconds in queues.items():

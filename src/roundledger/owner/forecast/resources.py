@@ -9,6 +9,8 @@ from roundledger.owner.archive_defaults import choose_archive_content
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
+from roundledger.protocol.amendments import LOCAL_STEPS
+from roundledger.protocol.progress import count_step_tokens
 from roundledger.protocol.recipe import LARGE_MODEL_UPDATE_CODEC, WEIGHT_BYTES, Recipe
 from roundledger.server.aggregator.sizes import StripeSizes
 from roundledger.training.codecs import create_codec
@@ -23,6 +25,8 @@ class ResourceForecast(Struct, frozen=True):
     # What a host downloads when it joins.
     weights_bytes: int
     rounds_per_day: float
+    # None if the program does not count tokens.
+    tokens_per_day: int | None
 
     # For a host that takes part in every round.
     host_upload_bytes_per_day: int
@@ -68,7 +72,7 @@ def forecast_resources(
     upload_bytes, download_bytes = (
         round(rounds_per_day * sum(sizes)) for sizes in (update_sizes, delta_sizes)
     )
-    contribution_count = workload.host_count * (1 - workload.dropout_rate)
+    contribution_count = workload.contribution_count
     ingress_bytes = round(contribution_count * upload_bytes)
 
     groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
@@ -77,12 +81,15 @@ def forecast_resources(
         round_bytes = contribution_count * update_size + delta_size
         stored_bytes.update(dict.fromkeys(group, round(rounds_per_day * round_bytes)))
     sum_bytes = _estimate_archived_sum_bytes(settings, recipe, contribution_count)
+    step_tokens = count_step_tokens(recipe)
+    step_count = contribution_count * recipe.program.settings.get(LOCAL_STEPS, 1)
     return ResourceForecast(
         parameter_count=recipe.parameter_count,
         update_bytes=sum(update_sizes),
         delta_bytes=sum(delta_sizes),
         weights_bytes=WEIGHT_BYTES * recipe.parameter_count,
         rounds_per_day=rounds_per_day,
+        tokens_per_day=step_tokens and round(rounds_per_day * step_count * step_tokens),
         host_upload_bytes_per_day=upload_bytes,
         host_download_bytes_per_day=download_bytes,
         ingress_bytes_per_day=ingress_bytes,

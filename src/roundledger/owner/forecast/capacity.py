@@ -1,0 +1,211 @@
+"""The servers that a run needs, and what they cost. See journal/sizing-the-servers.md."""
+
+import math
+from dataclasses import dataclass
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from roundledger.owner.forecast.disks import DiskForecast
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.pace import Links, PaceLimit
+from roundledger.owner.forecast.resources import ResourceForecast, forecast_resources
+from roundledger.owner.placement import choose_aggregator_count, plan_placement
+from roundledger.owner.settings import MAX_NODE_COUNT, RunSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.rpc import NodeRole
+
+DAYS_PER_MONTH = 365.25 / 12
+GIGABYTE, TERABYTE = 1e9, 1e12
+# Most of a round's work falls into its last third, and a machine may have to catch up.
+MAX_MEAN_LOAD = 1 / 3
+MAX_MEMORY_SHARE = 0.8
+
+
+@dataclass(frozen=True)
+class UnitCosts:
+    """Every measured coefficient. `python -m benchmarks.real_size` gives the totals."""
+
+    # CPU seconds of one node per second, and per contribution.
+    idle_load: float = 0.02
+    replica_contribution_seconds: float = 0.006
+    follower_contribution_seconds: float = 0.003
+    # CPU seconds of each copy: per stripe of an update, per gigabyte of updates, and per round and
+    # billion parameters.
+    stripe_upload_seconds: float = 0.003
+    update_gigabyte_seconds: float = 8.0
+    step_gigaparameter_seconds: float = 25.0
+    # CPU seconds per gigabyte that is sent to hosts or to an archive.
+    sent_gigabyte_seconds: float = 1.0
+    process_bytes: float = 250e6
+    # Of each copy.
+    parameter_bytes: float = 28.0
+
+
+UNIT_COSTS = UnitCosts()
+
+
+def _check_range(name: str, value: float, minimum: float) -> None:
+    if not minimum <= value < math.inf:
+        raise ConfigurationError(f"--{name.replace('_', '-')}={value} must be at least {minimum}")
+
+
+@dataclass(frozen=True)
+class ServerSize:
+    server_cores: float
+    server_gb: float
+
+    def __post_init__(self) -> None:
+        for name, value in vars(self).items():
+            _check_range(name, value, 1)
+
+
+@dataclass(frozen=True)
+class Prices:
+    """Per month, in any currency: of one server, and of one terabyte."""
+
+    server_price: float = 0
+    disk_price: float = 0
+    egress_price: float = 0
+    archive_price: float = 0
+
+    def __post_init__(self) -> None:
+        for name, value in vars(self).items():
+            _check_range(name, value, 0)
+
+
+class CapacityForecast(Struct, frozen=True):
+    # Of all replicas and aggregators together, without the referees' re-executions.
+    core_seconds_per_round: float
+    core_count: int
+    memory_bytes: int
+    server_count: int
+    # While all hosts of one class upload, with the relayed copies, and while all get the delta.
+    peak_ingress_mbit: float
+    peak_egress_mbit: float
+    host_bytes_per_month: int
+
+
+class MonthlyCost(Struct, frozen=True):
+    month: int
+    servers: float
+    disks: float
+    egress: float
+    archive: float
+    total: float
+
+
+def estimate_load(
+    settings: RunSettings,
+    recipe: Recipe,
+    workload: Workload,
+    resources: ResourceForecast,
+    costs: UnitCosts = UNIT_COSTS,
+) -> tuple[float, float]:
+    """Return the CPU seconds per round and the memory of all nodes in `settings.cluster`."""
+    placement = plan_placement(settings.cluster, recipe.stripe_count)
+    roles = [node.role for node in placement.nodes]
+    replica_count, aggregator_count = map(roles.count, (NodeRole.REPLICA, NodeRole.AGGREGATOR))
+    copy_count = len(placement.stripe_groups[0])
+    contribution_seconds = (
+        replica_count * costs.replica_contribution_seconds
+        + aggregator_count * costs.follower_contribution_seconds
+        + copy_count * recipe.stripe_count * costs.stripe_upload_seconds
+        + copy_count * resources.update_bytes / GIGABYTE * costs.update_gigabyte_seconds
+    )
+    sent_bytes = _count_sent_bytes(settings, resources) / resources.rounds_per_day
+    core_seconds = (
+        len(roles) * costs.idle_load * settings.rounds.round_seconds
+        + workload.contribution_count * contribution_seconds
+        + copy_count * recipe.parameter_count / 1e9 * costs.step_gigaparameter_seconds
+        + sent_bytes / GIGABYTE * costs.sent_gigabyte_seconds
+    )
+    state_bytes = copy_count * recipe.parameter_count * costs.parameter_bytes
+    return core_seconds, len(roles) * costs.process_bytes + state_bytes
+
+
+def forecast_capacity(
+    settings: RunSettings, recipe: Recipe, workload: Workload, links: Links, size: ServerSize
+) -> CapacityForecast:
+    cluster, resources = settings.cluster, forecast_resources(settings, workload, recipe)
+    core_seconds, memory_bytes = estimate_load(settings, recipe, workload, resources)
+    core_count = math.ceil(core_seconds / settings.rounds.round_seconds / MAX_MEAN_LOAD)
+    copy_count = len(plan_placement(cluster, recipe.stripe_count).stripe_groups[0])
+    server_count = max(
+        cluster.count_replicas(),
+        copy_count,
+        math.ceil(core_count / size.server_cores),
+        math.ceil(memory_bytes / MAX_MEMORY_SHARE / size.server_gb / GIGABYTE),
+    )
+    upload_mbit = workload.contribution_count / len(workload.duties) * links.uplink_mbit
+    daily_bytes = resources.host_upload_bytes_per_day + resources.host_download_bytes_per_day
+    return CapacityForecast(
+        core_seconds,
+        core_count,
+        round(memory_bytes),
+        server_count,
+        min(links.server_mbit, copy_count * upload_mbit),
+        min(links.server_mbit, workload.participant_count * links.downlink_mbit),
+        round(DAYS_PER_MONTH * daily_bytes),
+    )
+
+
+def assume_machines(
+    settings: RunSettings, recipe: Recipe, workload: Workload, links: Links, size: ServerSize
+) -> RunSettings:
+    """Lay the run out as `init` would on the fewest machines that suffice."""
+    machine_count = forecast_capacity(settings, recipe, workload, links, size).server_count
+    while True:
+        machines = tuple(f"server-{index}" for index in range(min(machine_count, MAX_NODE_COUNT)))
+        cluster = choose_aggregator_count(replace(settings.cluster, machines=machines), recipe)
+        assumed = replace(settings, cluster=cluster)
+        needed_count = forecast_capacity(assumed, recipe, workload, links, size).server_count
+        if needed_count <= machine_count:
+            return assumed
+        machine_count = needed_count
+
+
+def list_server_limits(
+    settings: RunSettings, capacity: CapacityForecast, size: ServerSize
+) -> list[PaceLimit]:
+    """Return what the machines that the run file names lack."""
+    if not (count := len(settings.cluster.machines)):
+        return []
+    limits, seconds = [], capacity.core_seconds_per_round / (count * size.server_cores)
+    if capacity.memory_bytes > count * size.server_gb * GIGABYTE:
+        limits.append(PaceLimit(0, f"the {count} machines lack memory (--server-gb)"))
+    if seconds > settings.rounds.round_seconds:
+        reason = f"the {count} machines compute for {seconds:,.0f} s per round (--server-cores)"
+        limits.append(PaceLimit(settings.rounds.round_seconds / seconds, reason))
+    return limits
+
+
+def _count_sent_bytes(settings: RunSettings, resources: ResourceForecast) -> int:
+    """Return what the servers send to others per day."""
+    archive_count = len(settings.nodes.aggregator.list_archives())
+    return resources.egress_bytes_per_day + archive_count * resources.archive_bytes_per_day
+
+
+def forecast_cost(
+    settings: RunSettings,
+    prices: Prices,
+    server_count: int,
+    resources: ResourceForecast,
+    disks: DiskForecast,
+    month: int,
+) -> MonthlyCost:
+    """Storage is that at the middle of `month`. Traffic between the servers is taken as free."""
+    aggregator, day_count = settings.nodes.aggregator, (month - 0.5) * DAYS_PER_MONTH
+    keeps_updates = not (aggregator.archive or aggregator.retention_rounds)
+    disk_bytes = disks.total_disk_bytes + day_count * (
+        resources.storage_bytes_per_day if keeps_updates else disks.permanent_bytes_per_day
+    )
+    archive_bytes = day_count * len(aggregator.list_archives()) * resources.archive_bytes_per_day
+    parts = (
+        server_count * prices.server_price,
+        disk_bytes / TERABYTE * prices.disk_price,
+        DAYS_PER_MONTH * _count_sent_bytes(settings, resources) / TERABYTE * prices.egress_price,
+        archive_bytes / TERABYTE * prices.archive_price,
+    )
+    return MonthlyCost(month, *parts, sum(parts))

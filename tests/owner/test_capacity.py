@@ -1,0 +1,65 @@
+"""The servers, tokens and cost that `plan` states."""
+
+import pytest
+
+from roundledger.owner.forecast.capacity import DAYS_PER_MONTH
+from tests.support.commands import run_failing, run_json
+
+RUN_FILE = """
+[training]
+program = "synthetic"
+program_settings = { parameter_count = 1200000000 }
+stripe_count = 16
+[rounds]
+history_bound = 8
+"""
+ARCHIVE_TABLE = """
+[nodes.aggregator]
+is_archive_replicated = true
+[nodes.aggregator.archive]
+endpoint_url = "https://archive.invalid"
+bucket = "updates"
+"""
+
+
+def plan_run(directory, tables, *options):
+    (directory / "run.toml").write_text(RUN_FILE + tables)
+    return run_json("plan", directory, *options)
+
+
+def test_large_draft_is_planned_on_enough_servers_and_priced(tmp_path):
+    prices = "--server-price=80", "--egress-price=2", "--archive-price=6"
+    report = plan_run(tmp_path, ARCHIVE_TABLE, "--server-cores=2", "--server-gb=8", *prices)
+    count, (first, last) = report["server_count"], report["monthly_costs"]
+    assert report["pace"] > 0.98
+    assert 2 * count >= report["core_count"] > report["core_seconds_per_round"] / 90
+    assert 8e9 * count > report["memory_bytes"] > 3 * 12 * report["parameter_count"]
+    assert report["total_disk_bytes"] > 3 * report["history_bound_disk_bytes"]
+    daily_terabytes = (report["egress_bytes_per_day"] + report["archive_bytes_per_day"]) / 1e12
+    assert first["egress"] == pytest.approx(2 * DAYS_PER_MONTH * daily_terabytes)
+    assert first["total"] == pytest.approx(80 * count + first["egress"] + first["archive"])
+    archived_terabytes = 11.5 * DAYS_PER_MONTH * report["archive_bytes_per_day"] / 1e12
+    assert last["archive"] == pytest.approx(6 * archived_terabytes)
+
+
+def test_named_machines_that_are_too_small_limit_the_pace(tmp_path):
+    table = '[cluster]\nmachines = ["a", "b", "c"]\n'
+    report = plan_run(tmp_path, table, "--server-gb=4", "--server-cores=1", "--hosts=3000")
+    assert report["pace"] == 0 and "--server-gb" in report["pace_limit"]
+    (limit,) = (item for item in report["pace_limits"] if "--server-cores" in item["reason"])
+    assert limit["pace"] == pytest.approx(3 * 90 / report["core_seconds_per_round"])
+    assert report["server_count"] > 3 and not report["monthly_costs"]
+
+
+def test_hosts_that_are_too_slow_add_no_tokens():
+    report = run_json(
+        "plan", "--hosts=9", "--dropout=0", *(f"--compute-seconds={n}" for n in (5, 9, 200))
+    )
+    # The default decoder takes 4 steps on 4 windows of 32 bytes.
+    assert (report["slow_host_count"], report["tokens_per_day"]) == (3, 6 * 960 * 4 * 4 * 32)
+    assert "--compute-seconds" in run_failing("plan", "--compute-seconds=200")
+
+
+@pytest.mark.parametrize("option", ["--server-cores=0", "--server-gb=nan", "--disk-price=-1"])
+def test_bad_sizes_and_prices_are_named(option):
+    assert option in run_failing("plan", option)
