@@ -42,6 +42,16 @@ def test_large_draft_is_planned_on_enough_servers_and_priced(tmp_path):
     assert last["archive"] == pytest.approx(6 * archived_terabytes)
 
 
+def test_mirror_takes_over_the_deltas(tmp_path):
+    table = ARCHIVE_TABLE.replace("aggregator.archive", "aggregator.mirror")
+    table += 'public_url = "https://mirror.invalid"\n'
+    report = plan_run(tmp_path, table, "--mirror-price=1")
+    assert report["mirror_bytes_per_day"] == 600 * report["host_download_bytes_per_day"]
+    assert report["egress_bytes_per_day"] < 0.05 * report["mirror_bytes_per_day"]
+    expected = DAYS_PER_MONTH * report["mirror_bytes_per_day"] / 1e12
+    assert report["monthly_costs"][0]["total"] == pytest.approx(expected)
+
+
 def test_named_machines_that_are_too_small_limit_the_pace(tmp_path):
     table = '[cluster]\nmachines = ["a", "b", "c"]\n'
     report = plan_run(tmp_path, table, "--server-gb=4", "--server-cores=1", "--hosts=3000")

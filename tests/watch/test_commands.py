@@ -5,6 +5,7 @@ import shutil
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
+from unittest.mock import patch
 from urllib.request import urlopen
 
 import pytest
@@ -13,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.errors import VerificationError
 from tests.cluster.support import start_test_run
 from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
 from tests.support.commands import (
@@ -151,6 +153,16 @@ def test_watch_starts_from_a_fetched_checkpoint_and_resumes(witnessed, tmp_path)
     assert "Delete that file" in run_command(*arguments).stderr
     busy = "--state-directory", witnessed.witnesses[0].directory
     assert "another process" in run_failing("watch", *witnessed.options, *busy)
+
+
+def test_wrong_key_ends_the_command_only_before_the_run_has_answered(witnessed, tmp_path):
+    url, _, key = witnessed.options
+    options = "--state-directory", tmp_path, "--samples", 0
+    assert "key" in run_failing("watch", url, "--owner-key", "0" * 64, *options)
+    run_json("watch", url, "--owner-key", key, *options, "--once")
+    assert "another owner key" in run_failing("watch", url, "--owner-key", "0" * 64, *options)
+    with patch("roundledger.client.connection.verify_manifest", side_effect=VerificationError("x")):
+        assert run_command("watch", *witnessed.options, *options, "--once").returncode == 5
 
 
 def test_witness_proves_a_real_fork_and_follows_the_restore_and_a_hand_over(tmp_path):

@@ -81,7 +81,7 @@ def test_late_witness_derives_every_step_once_it_has_the_optimizer_state():
     cluster.loop.run(run_scenario())
     counts = witness.counts
     assert counts["checked_rounds"] == counts["checked_deltas"] == counts["checked_sums"] == 10
-    assert 5 <= counts["checked_steps"] <= 8
+    assert 5 <= counts["checked_steps"] < 10
     assert counts["draws"] and not counts["unchecked_draws"]
 
 

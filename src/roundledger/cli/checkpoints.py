@@ -56,6 +56,9 @@ def download_checkpoint(
         bool,
         typer.Option("--skip-freshness", help="Accept a certificate that may be outdated."),
     ] = False,
+    adds_bfloat16: Annotated[
+        bool, typer.Option("--bfloat16", help="Also write the weights rounded to bfloat16.")
+    ] = False,
     witnesses: WitnessesOption = None,
     owner_witnesses: OwnerWitnessesOption = False,
     as_json: JsonOption = False,
@@ -88,7 +91,9 @@ def download_checkpoint(
         skip_freshness,
         parse_witness_policy(witnesses or (), owner_witnesses),
     )
-    fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
+    fetch = partial(
+        fetch_checkpoint, output_directory=output, selection=selection, adds_bfloat16=adds_bfloat16
+    )
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
     finalization = loaded.certificate.finalization if loaded.certificate else None

@@ -71,6 +71,7 @@ def plan_run(
     disk_price: Annotated[float, typer.Option(help="Of 1 TB of its disk, per month.")] = 0,
     egress_price: Annotated[float, typer.Option(help="Of 1 TB that leaves the servers.")] = 0,
     archive_price: Annotated[float, typer.Option(help="Of 1 TB in a bucket, per month.")] = 0,
+    mirror_price: Annotated[float, typer.Option(help="Of 1 TB that a mirror sends.")] = 0,
     as_json: JsonOption = False,
 ) -> None:
     """Forecast the pace, what an audit capacity buys, the servers, the traffic and the cost."""
@@ -88,7 +89,7 @@ def plan_run(
 
     links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
     size = capacity.ServerSize(server_cores, server_gb)
-    prices = capacity.Prices(server_price, disk_price, egress_price, archive_price)
+    prices = capacity.Prices(server_price, disk_price, egress_price, archive_price, mirror_price)
     settings, recipe = _read_run(source)
     if audit_rate is not None:
         if not 0 <= audit_rate <= 1:
@@ -127,7 +128,7 @@ def plan_run(
         delta = recommend_delta(
             resources.parameter_count,
             settings.rounds.round_seconds,
-            workload.participant_count,
+            1 if resources.mirror_bytes_per_day else workload.participant_count,
             links,
         )
         delta_lines.append(
@@ -235,6 +236,8 @@ def _describe_resources(forecast: ResourceForecast, ledger_bytes: int) -> dict[s
         rows["tokens"] = (
             f"{tokens:,}, so {TOKENS_PER_PARAMETER} per parameter take {days:,.1f} days"
         )
+    if forecast.mirror_bytes_per_day:
+        rows["the mirror"] = f"{format_bytes(forecast.mirror_bytes_per_day)} out"
     return rows | {
         "each round": f"an update of {format_bytes(forecast.update_bytes)} per host, and "
         f"a delta of {format_bytes(forecast.delta_bytes)}",
@@ -296,6 +299,7 @@ def _describe_servers(forecast: CapacityForecast, disks: DiskForecast) -> dict[s
 def _describe_costs(costs: list[MonthlyCost]) -> dict[str, str]:
     return {
         f"cost of month {item.month}": f"{item.total:,.0f}: servers {item.servers:,.0f}, disks "
-        f"{item.disks:,.0f}, egress {item.egress:,.0f}, archive {item.archive:,.0f}"
+        f"{item.disks:,.0f}, egress {item.egress:,.0f}, archive {item.archive:,.0f}, "
+        f"mirror {item.mirror:,.0f}"
         for item in costs
     }

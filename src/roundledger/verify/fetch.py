@@ -121,6 +121,8 @@ async def fetch_checkpoint(
     output_directory: Path | str,
     selection: Selection,
     report_progress: ProgressCallback = ignore_progress,
+    *,
+    adds_bfloat16: bool = False,
 ) -> FetchedCheckpoint:
     """Write the selected checkpoint to `output_directory`. Progress counts bytes.
 
@@ -136,7 +138,12 @@ async def fetch_checkpoint(
         async with AsyncExitStack() as stack:
             if successor := await _find_successor(stack, session, certificate, selection):
                 fetched = await fetch_checkpoint(
-                    successor.session, successor.run, output_directory, selection, report_progress
+                    successor.session,
+                    successor.run,
+                    output_directory,
+                    selection,
+                    report_progress,
+                    adds_bfloat16=adds_bfloat16,
                 )
                 notice = f"Run {run.run_id.hex()} has a successor at {successor.reached_url}."
                 return replace(fetched, notices=[notice, *fetched.notices])
@@ -166,13 +173,21 @@ async def fetch_checkpoint(
         [file.byte_range for file in recipe.files],
     )
     await Downloader(metered_session, run.manifest).fill_dataset(dataset, byte_ranges)
+    # A mirror's compact weights are smaller than the estimate.
+    report_progress(transport.received_bytes, transport.received_bytes)
     files = list(map(dataset.read_range, byte_ranges))
     fetched = FetchedCheckpoint(
         run, round_number, checkpoint, certificate, weights, ancestry, notices
     )
     source = await fetch_source(session, certificate)
     await asyncio.to_thread(
-        write_checkpoint_directory, output_directory, fetched, files, notices, source
+        write_checkpoint_directory,
+        output_directory,
+        fetched,
+        files,
+        notices,
+        source,
+        adds_bfloat16=adds_bfloat16,
     )
     if note:
         await asyncio.to_thread(write_note, output_directory, note)

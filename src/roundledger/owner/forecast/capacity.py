@@ -69,6 +69,7 @@ class Prices:
     disk_price: float = 0
     egress_price: float = 0
     archive_price: float = 0
+    mirror_price: float = 0
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
@@ -93,6 +94,7 @@ class MonthlyCost(Struct, frozen=True):
     disks: float
     egress: float
     archive: float
+    mirror: float
     total: float
 
 
@@ -139,6 +141,10 @@ def forecast_capacity(
         math.ceil(memory_bytes / MAX_MEMORY_SHARE / size.server_gb / GIGABYTE),
     )
     upload_mbit = workload.contribution_count / len(workload.duties) * links.uplink_mbit
+    # Members relay updates at the rate at which they receive them.
+    egress_mbit = (copy_count - 1) * upload_mbit
+    if not resources.mirror_bytes_per_day:
+        egress_mbit = max(egress_mbit, workload.participant_count * links.downlink_mbit)
     daily_bytes = resources.host_upload_bytes_per_day + resources.host_download_bytes_per_day
     return CapacityForecast(
         core_seconds,
@@ -146,7 +152,7 @@ def forecast_capacity(
         round(memory_bytes),
         server_count,
         min(links.server_mbit, copy_count * upload_mbit),
-        min(links.server_mbit, workload.participant_count * links.downlink_mbit),
+        min(links.server_mbit, egress_mbit),
         round(DAYS_PER_MONTH * daily_bytes),
     )
 
@@ -183,8 +189,17 @@ def list_server_limits(
 
 def _count_sent_bytes(settings: RunSettings, resources: ResourceForecast) -> int:
     """Return what the servers send to others per day."""
-    archive_count = len(settings.nodes.aggregator.list_archives())
-    return resources.egress_bytes_per_day + archive_count * resources.archive_bytes_per_day
+    return resources.egress_bytes_per_day + _count_archived_bytes(settings, resources)
+
+
+def _count_archived_bytes(settings: RunSettings, resources: ResourceForecast) -> int:
+    """Return the daily growth of both buckets. The second one gets only the backups."""
+    aggregator = settings.nodes.aggregator
+    sum_bytes = round(resources.sum_bytes * resources.rounds_per_day)
+    return (
+        bool(aggregator.archive) * resources.archive_bytes_per_day
+        + bool(aggregator.backup_archive) * sum_bytes
+    )
 
 
 def forecast_cost(
@@ -201,11 +216,12 @@ def forecast_cost(
     disk_bytes = disks.total_disk_bytes + day_count * (
         resources.storage_bytes_per_day if keeps_updates else disks.permanent_bytes_per_day
     )
-    archive_bytes = day_count * len(aggregator.list_archives()) * resources.archive_bytes_per_day
+    archive_bytes = day_count * _count_archived_bytes(settings, resources)
     parts = (
         server_count * prices.server_price,
         disk_bytes / TERABYTE * prices.disk_price,
         DAYS_PER_MONTH * _count_sent_bytes(settings, resources) / TERABYTE * prices.egress_price,
         archive_bytes / TERABYTE * prices.archive_price,
+        DAYS_PER_MONTH * resources.mirror_bytes_per_day / TERABYTE * prices.mirror_price,
     )
     return MonthlyCost(month, *parts, sum(parts))

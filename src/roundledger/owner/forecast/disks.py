@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from roundledger.owner.archive_defaults import choose_archive_content
-from roundledger.owner.forecast.resources import SECONDS_PER_DAY
+from roundledger.owner.forecast.resources import SECONDS_PER_DAY, estimate_sum_share
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.recipe import Recipe
@@ -43,6 +43,7 @@ def forecast_disks(
         node.index: node.host for node in placement.nodes if node.role is NodeRole.AGGREGATOR
     }
     stripes = [StripeSizes(recipe, index) for index in range(recipe.stripe_count)]
+    sum_share = estimate_sum_share(recipe, host_count)
 
     def sum_by_machine(count_bytes: Callable[[StripeSizes], float]) -> Counter[str]:
         totals: Counter[str] = Counter()
@@ -58,7 +59,8 @@ def forecast_disks(
             round_bytes = stripe.count_round_bytes(host_count)
             # The final snapshot can be as far behind the final round as that is behind the head.
             has_sums = stripe.is_sum_worth_storing(host_count)
-            replay_bytes = non_final_count * (2 * stripe.weights_bytes if has_sums else round_bytes)
+            sum_bytes = round(sum_share * stripe.weights_bytes)
+            replay_bytes = non_final_count * (2 * sum_bytes if has_sums else round_bytes)
             return (
                 (non_final_count + unarchived_count + SpaceUse.OPTIONAL) * round_bytes
                 + replay_bytes
@@ -83,19 +85,21 @@ def forecast_disks(
         if aggregator.retention_rounds is None:
             return byte_count
         if stripe.is_sum_worth_storing(host_count):
-            return byte_count + stripe.weights_bytes
+            return byte_count + sum_share * stripe.weights_bytes
         return byte_count + host_count * stripe.record_bytes
 
-    def count_rollback_bytes(stripe: StripeSizes) -> int:
+    def count_rollback_bytes(stripe: StripeSizes) -> float:
         round_count = aggregator.keep_backups * rounds.history_bound
         if aggregator.retention_rounds and not aggregator.archive:
             # The conviction can also add advisories to the rounds that await their pruning.
             round_count = rounds.history_bound + aggregator.retention_rounds
-        return round_count * max(0, host_count * stripe.record_bytes - stripe.weights_bytes)
+        return round_count * max(
+            0, host_count * stripe.record_bytes - sum_share * stripe.weights_bytes
+        )
 
     permanent_bytes = sum_by_machine(count_permanent_bytes)
     backup_bytes = sum_by_machine(
-        lambda stripe: min(stripe.weights_bytes, host_count * stripe.payload_bytes)
+        lambda stripe: min(sum_share * stripe.weights_bytes, host_count * stripe.payload_bytes)
     )
     round_bytes = host_count * sum(stripe.payload_bytes for stripe in stripes)
     bound_bytes = count_disk_bytes(rounds.history_bound - 1, unarchived_count)

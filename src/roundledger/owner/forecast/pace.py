@@ -68,8 +68,9 @@ def _iterate_round_times(
     settings: RunSettings, workload: Workload, links: Links, resources: ResourceForecast
 ) -> Iterator[tuple[float, str]]:
     """Yield the time from a round's opening to its last contribution, under each limit."""
-    download = links.compute_download_seconds(resources.delta_bytes, workload.participant_count)
-    is_server_bound = links.server_mbit / workload.participant_count < links.downlink_mbit
+    served_count = 1 if resources.mirror_bytes_per_day else workload.participant_count
+    download = links.compute_download_seconds(resources.delta_bytes, served_count)
+    is_server_bound = links.server_mbit / served_count < links.downlink_mbit
     download_option = "--server-mbit" if is_server_bound else "--downlink-mbit"
     download_text = f"the delta takes {download:,.1f} s ({download_option})"
     compute_times = sorted(duty * settings.rounds.round_seconds for duty in workload.duties)

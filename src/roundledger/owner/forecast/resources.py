@@ -12,16 +12,21 @@ from roundledger.owner.settings import RunSettings
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.progress import count_step_tokens
 from roundledger.protocol.recipe import LARGE_MODEL_UPDATE_CODEC, WEIGHT_BYTES, Recipe
+from roundledger.server.aggregator.mirror.bucket import WEIGHTS_INTERVAL_FRACTION
 from roundledger.server.aggregator.sizes import StripeSizes
 from roundledger.training.codecs import create_codec
 
 SECONDS_PER_DAY = 86_400
+# Of a pretrained model, after some training.
+COMPACT_WEIGHT_BYTES = 1.8
 
 
 class ResourceForecast(Struct, frozen=True):
     parameter_count: int
     update_bytes: int
     delta_bytes: int
+    # What a backup keeps of a round: its sum, or its updates if those are smaller.
+    sum_bytes: int
     # What a host downloads when it joins.
     weights_bytes: int
     rounds_per_day: float
@@ -35,6 +40,8 @@ class ResourceForecast(Struct, frozen=True):
     ingress_bytes_per_day: int
     replication_bytes_per_day: int
     egress_bytes_per_day: int
+    # What a mirror sends to hosts and auditors instead. The servers then send only its objects.
+    mirror_bytes_per_day: int
 
     # Without an archive: the growth of all aggregators' disks, and of the fullest one.
     storage_bytes_per_day: int
@@ -42,6 +49,14 @@ class ResourceForecast(Struct, frozen=True):
     # With an archive: its growth, and that of all aggregators' disks.
     archive_bytes_per_day: int
     archived_storage_bytes_per_day: int
+
+
+def estimate_sum_share(recipe: Recipe, update_count: float) -> float:
+    """Return the size of a stored sum over that of the weights."""
+    if recipe.update_codec != LARGE_MODEL_UPDATE_CODEC:
+        return 1
+    # A fit to 40 to 300 updates of a pretrained model. See journal/compact-sums.md.
+    return (0.08 * math.log2(max(update_count, 40)) - 0.27) / WEIGHT_BYTES
 
 
 def _estimate_archived_sum_bytes(
@@ -53,10 +68,7 @@ def _estimate_archived_sum_bytes(
         aggregator.archive_sums and StripeSizes(recipe, 0).is_sum_worth_storing(int(update_count))
     ):
         return 0
-    if recipe.update_codec != LARGE_MODEL_UPDATE_CODEC:
-        return WEIGHT_BYTES * recipe.parameter_count
-    # A fit to 40 to 300 updates of a pretrained model. See journal/compact-sums.md.
-    return (0.08 * math.log2(update_count) - 0.27) * recipe.parameter_count
+    return estimate_sum_share(recipe, update_count) * WEIGHT_BYTES * recipe.parameter_count
 
 
 def forecast_resources(
@@ -83,18 +95,31 @@ def forecast_resources(
     sum_bytes = _estimate_archived_sum_bytes(settings, recipe, contribution_count)
     step_tokens = count_step_tokens(recipe)
     step_count = contribution_count * recipe.program.settings.get(LOCAL_STEPS, 1)
+    weights_bytes = WEIGHT_BYTES * recipe.parameter_count
+    has_mirror = bool(settings.nodes.aggregator.mirror)
+    fleet_bytes = download_bytes * workload.participant_count
+    # Each member publishes every delta, and one the weights, at intervals that deltas determine.
+    weights_share = COMPACT_WEIGHT_BYTES / WEIGHT_BYTES / WEIGHTS_INTERVAL_FRACTION
+    published_bytes = round(download_bytes * (len(groups[0]) + weights_share))
     return ResourceForecast(
         parameter_count=recipe.parameter_count,
         update_bytes=sum(update_sizes),
         delta_bytes=sum(delta_sizes),
-        weights_bytes=WEIGHT_BYTES * recipe.parameter_count,
+        sum_bytes=round(
+            min(
+                contribution_count * sum(update_sizes),
+                estimate_sum_share(recipe, contribution_count) * weights_bytes,
+            )
+        ),
+        weights_bytes=weights_bytes,
         rounds_per_day=rounds_per_day,
         tokens_per_day=step_tokens and round(rounds_per_day * step_count * step_tokens),
         host_upload_bytes_per_day=upload_bytes,
         host_download_bytes_per_day=download_bytes,
         ingress_bytes_per_day=ingress_bytes,
         replication_bytes_per_day=ingress_bytes * (len(groups[0]) - 1),
-        egress_bytes_per_day=download_bytes * workload.participant_count,
+        egress_bytes_per_day=published_bytes if has_mirror else fleet_bytes,
+        mirror_bytes_per_day=fleet_bytes if has_mirror else 0,
         storage_bytes_per_day=stored_bytes.total(),
         aggregator_storage_bytes_per_day=max(stored_bytes.values()),
         archive_bytes_per_day=round(rounds_per_day * sum_bytes) + download_bytes

@@ -5,7 +5,7 @@ import logging
 import secrets
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from random import SystemRandom
@@ -38,7 +38,7 @@ from roundledger.verify.watch.watcher import Watcher, WatchSettings
 
 KEY_NAME = "witness.key"
 LOCATION_NAME = "location.bin"
-RETRY_DELAY_MS = 1_000
+RETRY_DELAY_MS = 2_000
 # A restore is noticed only once a call has failed for this long.
 RETRY_TIMEOUT_MS = 5_000
 COUNTER_NAMES = (
@@ -151,18 +151,30 @@ class Supervisor:
     def _list_urls(self) -> list[str]:
         return list(dict.fromkeys((*self._location.urls, self._url)))
 
-    async def _follow_run(self, start: LoadedCheckpoint | None) -> bool:
-        """Return True at the end of `is_once`, and False after a hand-over."""
-        run_ids, owner_key = self._location.run_ids, self._location.owner_key
-        async with connect_run(
+    async def _connect_run(self, stack: AsyncExitStack) -> Connection:
+        run_id = self._location.run_ids[-1] if self._location.run_ids else None
+        context = connect_run(
             self._list_urls(),
-            owner_key,
-            run_id=run_ids[-1] if run_ids else None,
+            self._location.owner_key,
+            run_id=run_id,
             system_roots=True,
             retry_timeout_ms=RETRY_TIMEOUT_MS,
-        ) as connection:
-            if run_ids and connection.run.run_id != run_ids[-1]:
-                raise WrongNodeError(f"{connection.reached_url} serves another run")
+        )
+        try:
+            connection = await stack.enter_async_context(context)
+        except RoundledgerError as error:
+            if not self._location.urls:  # The URL or the key may be wrong.
+                raise
+            raise UnavailableError(str(error)) from error
+        if run_id not in (None, connection.run.run_id):
+            raise WrongNodeError(f"{connection.reached_url} serves another run")
+        return connection
+
+    async def _follow_run(self, start: LoadedCheckpoint | None) -> bool:
+        """Return True at the end of `is_once`, and False after a hand-over."""
+        owner_key = self._location.owner_key
+        async with AsyncExitStack() as stack:
+            connection = await self._connect_run(stack)
             watcher = self.watcher = self.watcher or await self._create_watcher(connection, start)
             await self._save_location(connection)
             if self.finding:
@@ -201,12 +213,10 @@ class Supervisor:
         if watcher.checked_round != self._reported_round:
             self._reported_round = watcher.checked_round
             logger.info("checked up to the final round %d", watcher.checked_round)
-        if not is_current or (
-            watcher.sampler and not watcher.sampler.is_idle and self._settings.is_once
-        ):
-            return False
-        is_handed_over = watcher.notice and watcher.notice.handover
-        return self._settings.is_once or bool(is_handed_over and watcher.state.is_run_complete)
+        if watcher.notice and watcher.notice.handover:
+            return is_current and watcher.state.is_run_complete
+        is_sampling = watcher.sampler and not watcher.sampler.is_idle
+        return is_current and self._settings.is_once and not is_sampling
 
     async def _create_watcher(
         self, connection: Connection, start: LoadedCheckpoint | None

@@ -1,7 +1,7 @@
 """Checks that each final round's updates give its sums, and those its deltas and weights.
 
-Tensors stay in memory. Aggregators serve only the optimizer state of the latest final round, so a
-stripe follows the published deltas until the watcher has caught up and downloaded that state.
+Tensors stay in memory. Aggregators serve the optimizer state of few recent final rounds, so a
+stripe follows the published deltas until it reaches one of those.
 """
 
 import asyncio
@@ -144,8 +144,7 @@ class TensorCheck:
             self._requested_round = round_number
 
     async def check_round(self, downloader: Downloader, item: FinalizedRound) -> None:
-        if item.round_number == 1 and not self._attempt_count:
-            await self.load_checkpoint(downloader, 0, item.parent)
+        await self.load_checkpoint(downloader, item.round_number - 1, item.parent)
         self._attempt_count += 1
         reports = await run_concurrently(
             self._check_stripe(downloader, stripe, item) for stripe in self._stripes
