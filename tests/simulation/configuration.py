@@ -71,6 +71,9 @@ REDUCED_LIMITS = {
 }
 # A few hosts then take the paths of thousands. They go with the highest rate of reductions.
 FLEET_LIMITS = {
+    "server.aggregator.ingest.admission:MIN_QUEUED_PAYLOAD_BYTES": 1024,
+    "server.aggregator.ingest.admission:MIN_TARGET_DELAY_MS": 1,
+    "server.aggregator.ingest.admission:TARGET_DELAY_ROUND_FRACTION": 1 / 200,
     "server.aggregator.ingest.relay:HOSTS_PER_SPACING_MS": 1,
     "server.replica.leader.driver:MIN_SHEDDING_HOST_COUNT": 1,
     "server.replica.leader.entry_checks:SIGNATURES_PER_ITERATION": 1,

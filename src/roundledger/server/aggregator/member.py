@@ -167,13 +167,14 @@ class GroupMember:
             tasks.create_task(self.replicator.relay.run())
             tasks.create_task(self.replicator.run_adoption())
             retry_ms = self.stripe.settings.retry_interval_ms
-            for reconcile in self.pending.reconcile, self.deriver.reconcile, self._notify_reporter:
+            for reconcile in self.pending.reconcile, self.deriver.reconcile:
                 tasks.create_task(store.changes.run_reconciler(reconcile, retry_ms))
+            # The replicator announces durable headers, and no other routine change is urgent.
+            background = store.changes.background
+            tasks.create_task(background.run_reconciler(self._notify_reporter, retry_ms))
             for reconcile in reconcilers:
                 tasks.create_task(
-                    store.changes.background.run_reconciler(
-                        reconcile, retry_ms, pause_ms=BACKGROUND_PAUSE_MS
-                    )
+                    background.run_reconciler(reconcile, retry_ms, pause_ms=BACKGROUND_PAUSE_MS)
                 )
 
     def is_ready(self) -> bool:

@@ -45,6 +45,7 @@ class Reporter:
         )
         self._ledger = shared.ledger
         self._space = shared.space
+        self._admission = shared.backlog.admission
         self._members = members
         self._awaits_exclusion = awaits_exclusion
         self._leadership_id = 0
@@ -70,7 +71,9 @@ class Reporter:
     def _has_slow_writes(self, now_ms: int) -> bool:
         round_ms = self._ledger.state.policy.round_ms
         max_start_ms = now_ms - max(MIN_SLOW_WRITE_MS, SLOW_WRITE_ROUND_FRACTION * round_ms)
-        return any(member.pending.has_unfinished_write(max_start_ms) for member in self._members)
+        return self._admission.is_delaying_uploads() or any(
+            member.pending.has_unfinished_write(max_start_ms) for member in self._members
+        )
 
     async def _send_report(self) -> None:
         leadership_id = max(self._leadership_id, self._ledger.leadership_id)
