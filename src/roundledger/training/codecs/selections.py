@@ -53,34 +53,36 @@ def _invert_norms(energies: NDArray[np.float64]) -> None:
 
 
 @jit_inline
-def _balance_scores(scores: Int32Array, factors: NDArray[np.float64]) -> None:
-    """Normalize the rows and then the columns of `scores` in place. `factors` is scratch space.
+def _balance_scores(
+    scores: Int32Array, factors: NDArray[np.float64], column_energies: Int32Array
+) -> None:
+    """Normalize the rows and then the columns of `scores`. The other arrays are scratch space.
 
     All values are integers below 2 ** 47, or those over a power of two, so float64 is exact.
     """
     prefer_wide_vectors()
-    for row in range(_MATRIX_WIDTH):
+    # LLVM would unroll an inner loop of constant length, and then gather across the rows.
+    width = len(factors)
+    for row in range(width):
         energy = np.uint64(0)
-        for column in range(_MATRIX_WIDTH):
-            magnitude = np.uint64(np.uint32(scores[row * _MATRIX_WIDTH + column]))
+        for column in range(width):
+            magnitude = np.uint64(np.uint32(scores[row, column]))
             energy += magnitude * magnitude
         factors[row] = np.int64(energy)
     _invert_norms(factors)
-    for row in range(_MATRIX_WIDTH):
+    for column in range(width):
+        column_energies[column] = 0
+    for row in range(width):
         factor = factors[row]
-        for index in range(row * _MATRIX_WIDTH, (row + 1) * _MATRIX_WIDTH):
-            scores[np.uint64(index)] = np.int32(scores[np.uint64(index)] * factor)
-    for column in range(_MATRIX_WIDTH):
-        column_energy = np.int32(0)
-        for row in range(_MATRIX_WIDTH):
-            score = scores[row * _MATRIX_WIDTH + column]
-            column_energy = np.int32(column_energy + score * score)
-        factors[column] = column_energy
+        for column in range(width):
+            scores[row, column] = score = np.int32(scores[row, column] * factor)
+            column_energies[column] += score * score
+    for column in range(width):
+        factors[column] = column_energies[column]
     _invert_norms(factors)
-    for row in range(_MATRIX_WIDTH):
-        for column in range(_MATRIX_WIDTH):
-            index = row * _MATRIX_WIDTH + column
-            scores[index] = np.int32(scores[index] * factors[column])
+    for row in range(width):
+        for column in range(width):
+            scores[row, column] = np.int32(scores[row, column] * factors[column])
 
 
 @jit
@@ -109,7 +111,8 @@ def _encode_chunks(
     capacity, _, _, _ = layout
     indexes, codes = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
     magnitudes, candidates = np.empty(CHUNK_PARAMETERS, np.int32), allocate_candidates()
-    factors = np.empty(_MATRIX_WIDTH, np.float64)
+    factors, energies = np.empty(_MATRIX_WIDTH, np.float64), np.empty(_MATRIX_WIDTH, np.int32)
+    matrix = magnitudes.reshape(_MATRIX_WIDTH, _MATRIX_WIDTH)
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
         write_magnitudes(chunk, magnitudes)
@@ -120,7 +123,7 @@ def _encode_chunks(
         if is_sampled:
             entry_count = _select_sampled(magnitudes, total, capacity, indexes)
         else:
-            _balance_scores(magnitudes, factors)
+            _balance_scores(matrix, factors, energies)
             entry_count = select_largest(magnitudes, capacity, indexes, candidates)
         for entry in range(entry_count):
             codes[entry] = -1 if chunk[indexes[entry]] < 0 else 1
