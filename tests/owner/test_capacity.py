@@ -1,8 +1,10 @@
 """The servers, tokens and cost that `plan` states."""
 
+import msgspec
 import pytest
 
 from roundledger.owner.forecast.capacity import DAYS_PER_MONTH
+from tests.owner.test_work_sizing import build_report
 from tests.support.commands import run_failing, run_json
 
 RUN_FILE = """
@@ -73,3 +75,16 @@ def test_hosts_that_are_too_slow_add_no_tokens():
 @pytest.mark.parametrize("option", ["--server-cores=0", "--server-gb=nan", "--disk-price=-1"])
 def test_bad_sizes_and_prices_are_named(option):
     assert option in run_failing("plan", option)
+
+
+def test_machine_reports_set_the_steps_and_the_speeds(tmp_path):
+    for index, step_seconds in enumerate([0.5] * 7 + [2, 2, 300]):
+        (tmp_path / f"{index}.json").write_bytes(msgspec.json.encode(build_report(step_seconds)))
+    options = "--hosts=20", "--dropout=0", "--machine-report", tmp_path
+    report = run_json("plan", *options)
+    steps = report["work_size"]["local_steps"]
+    assert report["duties"] == pytest.approx([steps * n / 90 for n in [0.5] * 7 + [2, 2]])
+    assert (report["slow_host_count"], report["tokens_per_day"]) == (2, 18 * 960 * steps * 4 * 32)
+    expected_share = report["pace"] * report["work_size"]["useful_share"]
+    assert report["useful_share"] == pytest.approx(expected_share, rel=0.02)
+    assert "excludes" in run_failing("plan", *options, "--compute-seconds=5")

@@ -21,6 +21,7 @@ from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
+from tests.simulation.witness import USER_NAME
 
 
 class ReferenceClock:
@@ -102,7 +103,7 @@ def check_recorded_calls(simulation):
 
     def create_transport(name):
         transport = create_unrecorded_transport(name)
-        if name in simulation.node_names:
+        if name in (*simulation.node_names, USER_NAME):
             return transport
         participant_index = simulation.participant_indexes.get(name)
         return recording.RecordingTransport(transport, call_log, name, participant_index)

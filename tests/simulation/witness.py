@@ -21,6 +21,8 @@ from tests.simulation.checkers import require_condition, require_equal
 from tests.simulation.disk import MemoryDisk
 from tests.support.runs import derive_seed
 
+# It calls only witnesses, so its calls are no part of the run's history.
+USER_NAME = "witness-user"
 RETRY_DELAY_MS = 200
 RETRY_TIMEOUT_MS = 3_000
 
@@ -75,7 +77,7 @@ class SimulatedWitness:
     async def fetch_digest(self, cluster, round_number):
         """Return the digest that a user obtains a valid cosignature of, or None."""
         request = CosignatureRead(cluster.run.run_id, round_number)
-        transport = cluster.network.create_transport("user")
+        transport = cluster.network.create_transport(USER_NAME)
         with suppress(RequestError):
             reply = await transport.call(self.name, GET_COSIGNATURE, request, timeout_ms=1_000)
             if reply.note:

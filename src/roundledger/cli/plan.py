@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,6 +10,7 @@ import typer
 
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
+from roundledger.cli.sizing_options import AdmittedShareOption, MachineReportsOption
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -18,10 +20,12 @@ if TYPE_CHECKING:
     from roundledger.owner.forecast.pace import PaceLimit
     from roundledger.owner.forecast.resources import ResourceForecast
     from roundledger.owner.settings import RunSettings
+    from roundledger.owner.work_sizing import WorkSize
     from roundledger.protocol.recipe import Recipe
 
 MIN_DEFAULT_AUDITORS = 3
 DEFAULT_HOSTS_PER_AUDITOR = 100
+MAX_CLASS_COUNT = 20
 COST_MONTHS = (1, 12)
 TOKENS_PER_PARAMETER = 20
 
@@ -72,6 +76,8 @@ def plan_run(
     egress_price: Annotated[float, typer.Option(help="Of 1 TB that leaves the servers.")] = 0,
     archive_price: Annotated[float, typer.Option(help="Of 1 TB in a bucket, per month.")] = 0,
     mirror_price: Annotated[float, typer.Option(help="Of 1 TB that a mirror sends.")] = 0,
+    machine_reports: MachineReportsOption = None,
+    admitted_share: AdmittedShareOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Forecast the pace, what an audit capacity buys, the servers, the traffic and the cost."""
@@ -86,6 +92,8 @@ def plan_run(
     from roundledger.owner.forecast.pace import Links, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
+    from roundledger.owner.work_sizing import WorkSizer, describe_size, read_reports
+    from roundledger.protocol.amendments import LOCAL_STEPS
 
     links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
     size = capacity.ServerSize(server_cores, server_gb)
@@ -95,6 +103,23 @@ def plan_run(
         if not 0 <= audit_rate <= 1:
             raise ConfigurationError(f"--audit-rate={audit_rate} is not in 0..1")
         settings = replace(settings, audits=replace(settings.audits, audit_rate=audit_rate))
+    # An order can change this one setting of a signed recipe.
+    local_steps, work_sizes = settings.training.program_settings.get(LOCAL_STEPS), []
+    if (machine_reports and compute_seconds) or (
+        admitted_share is not None and not machine_reports
+    ):
+        raise ConfigurationError(
+            "--machine-report excludes --compute-seconds, and --admitted-share needs it"
+        )
+    if machine_reports:
+        sizer = WorkSizer(settings, read_reports(machine_reports), downlink_mbit, uplink_mbit)
+        work_sizes = list(
+            dict.fromkeys([sizer.choose_size(admitted_share), *sizer.compare_sizes()])
+        )
+        local_steps, compute_seconds = work_sizes[0].local_steps, _list_classes(work_sizes[0])
+    if local_steps:
+        values = recipe.program.settings | {LOCAL_STEPS: local_steps}
+        recipe = replace(recipe, program=replace(recipe.program, settings=values))
     if auditors is None:
         auditors = max(MIN_DEFAULT_AUDITORS, hosts // DEFAULT_HOSTS_PER_AUDITOR) * bool(
             audits_per_round
@@ -122,6 +147,7 @@ def plan_run(
     limits += capacity.list_server_limits(settings, servers, size)
     if limits := sorted(limits, key=lambda limit: limit.pace):
         audits = replace(audits, pace=limits[0].pace, pace_limit=limits[0].reason)
+    useful_share = audits.pace * workload.contribution_count / workload.estimate_capacity()
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     delta, delta_lines = None, []
     if recipe.delta_codec.name.is_sparse:
@@ -144,15 +170,20 @@ def plan_run(
             **asdict(servers),
             "monthly_costs": costs,
             "slow_host_count": slow_count,
+            "useful_share": useful_share,
+            "work_size": work_sizes[0] if work_sizes else None,
+            "work_sizes": work_sizes,
             "ledger_bytes_per_day": ledger_bytes,
             "pace_limits": limits,
             "recommended_delta": delta,
         },
         describe_assurance(settings.audits.build_policy()),
+        *("Or: " * bool(index) + describe_size(item) for index, item in enumerate(work_sizes)),
         f"{hosts:,} hosts with {dropout:.0%} dropout, of which {auditing_share:.0%} audit, and "
         f"{auditors:,} dedicated auditors with {audits_per_round:,g} audits per round:",
         *([f"  {slow_count:,} further hosts are too slow for a round."] if slow_count else []),
         *_describe_pace(audits.pace, limits),
+        *_format_rows({"useful share": f"{useful_share:.0%} of their compute becomes training"}),
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
         f"{resources.parameter_count:,} parameters:",
@@ -188,6 +219,13 @@ def _read_run(source: Path | None) -> tuple[RunSettings, Recipe]:
     model = prepare_model(path.parent, settings)
     recipe = model.draft if model else settings.training.build_recipe()
     return replace(settings, cluster=choose_aggregator_count(settings.cluster, recipe)), recipe
+
+
+def _list_classes(size: WorkSize) -> list[float]:
+    """Return the median compute time of equally large classes of the reported machines."""
+    seconds = [*size.compute_seconds, *[math.inf] * len(size.excluded_names)]
+    count = min(len(seconds), MAX_CLASS_COUNT)
+    return [seconds[(2 * index + 1) * len(seconds) // (2 * count)] for index in range(count)]
 
 
 def _omit_slow_hosts(

@@ -89,6 +89,8 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }
+    if status.useful_share is not None:
+        rows["useful share"] = f"about {status.useful_share:.0%} of the online compute"
     if status.successor_urls:
         rows["successor"] = " ".join(status.successor_urls)
     if status.loss:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from statistics import fmean
 
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.errors import ConfigurationError
@@ -54,6 +55,11 @@ class Workload:
     @property
     def contribution_count(self) -> float:
         return self.host_count * (1 - self.dropout_rate)
+
+    def estimate_capacity(self) -> float:
+        """Return the executions that the machines which are online could run in one round."""
+        host_capacity = fmean(1 / duty for duty in self.duties)
+        return self.contribution_count * host_capacity + self.audits_per_round
 
     @property
     def participant_count(self) -> int:
