@@ -13,7 +13,10 @@ from tests.simulation.corruption import corrupt_cached_value, corrupt_command, c
 from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
 from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
+from tests.simulation.incidents import add_incident
+from tests.simulation.mirror import add_mirror, count_mirror_reads, disturb_cdn, stop_mirror
 from tests.simulation.owner_orders import (
+    amend_training,
     order_probation,
     redeem_invite,
     take_data_down,
@@ -83,7 +86,8 @@ def _add_retention(configuration, random):
 
 
 FEATURES = {
-    "none": Feature(3),
+    "none": Feature(2),
+    "mirror": Feature(1, (disturb_cdn, stop_mirror), add_mirror, finish_run=count_mirror_reads),
     "retention": Feature(1, (restore_old_disks, cut_all_power), _add_retention),
     "paced_fleet": Feature(
         1, (stop_archive, cut_archive_power, amend_timing), _add_paced_fleet_and_archive
@@ -93,12 +97,17 @@ FEATURES = {
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
     "owner_orders": Feature(
-        1, (take_data_down, withdraw_rounds, redeem_invite, order_probation), _read_data
+        1,
+        (take_data_down, withdraw_rounds, redeem_invite, order_probation, amend_training),
+        _read_data,
     ),
     "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
-    "restores": Feature(1, (take_backup,), continue_run=move_run, finish_run=restore_backup),
+    "restores": Feature(
+        1, (take_backup, amend_training), continue_run=move_run, finish_run=restore_backup
+    ),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
+    "incident": Feature(1, (amend_training,), add_incident),
 }
 
 
