@@ -34,6 +34,7 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import Dataset
 from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
+from roundledger.training.sum_coding import decode_sum
 from roundledger.verify.ancestry import Ancestry, verify_ancestry
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
@@ -43,8 +44,8 @@ MANIFEST_NAME = "manifest.bin"
 UPDATES_NAME = "updates"
 # The content of a `.pruned` file whose round has sums. Any other is empty.
 SUMS_MARKER = b"sums\n"
-# Version 2 can hold the revised rules and the sums of a version 2 run.
-EXPORT_VERSION = 2
+# Version 2 can hold the revised rules and the sums of a version 2 run, and version 3 compact sums.
+EXPORT_VERSION = 3
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
 UPDATE_BATCH_BYTES = 512 * 1024
 # Each batch passes over all totals once, which dominates if those do not fit in the cache.
@@ -100,7 +101,7 @@ def read_sum_file(
         if path.stat().st_size > (max_bytes := get_max_sum_bytes(recipe, stripe_index)):
             raise VerificationError(f"it exceeds the limit of {max_bytes} bytes")
         data = path.read_bytes()
-        stripe_sum = StripeSum.from_buffer(recipe, stripe_index, data, commit.contribution_count)
+        stripe_sum = decode_sum(recipe, stripe_index, data, commit.contribution_count)
         if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
             raise VerificationError("it is not the committed aggregate")
     return stripe_sum
