@@ -21,9 +21,8 @@ from roundledger.owner.models import prepare_model
 from roundledger.owner.settings import ModelSettings, RunSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
-from roundledger.training.codecs import create_codec
 from roundledger.training.llama import model
-from roundledger.training.llama.fused import compute_update, load_weights
+from roundledger.training.llama.fused import encode_update, load_weights
 from roundledger.training.llama.runtime import load_backend
 from roundledger.training.llama.windows import parse_windows, select_windows
 from roundledger.training.registry import load_program
@@ -46,8 +45,8 @@ def add_update(recipe, dataset, stripes, sums, round_number: int, host_index: in
     scale = model.UPDATE_UNITS / dimensions.learning_rate
     for index, stripe_sum in sums.items():
         start = recipe.get_stripe_range(index).start
-        update = compute_update("cpu", state.weights.numpy(), start, stripes[index], scale)
-        stripe_sum.add_payloads([create_codec(recipe.update_codec).encode(update, recipe.norm_cap)])
+        payload = encode_update("cpu", state.weights.numpy(), start, stripes[index], scale, recipe)
+        stripe_sum.add_payloads([payload])
 
 
 def measure_sums(recipe, sums: dict[int, StripeSum]) -> dict[str, float]:
