@@ -6,7 +6,13 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from roundledger.server.aggregator.repair import archive_checks, archiver, compaction, early_sums
+from roundledger.server.aggregator.repair import (
+    archive_checks,
+    archiver,
+    compaction,
+    early_sums,
+    parities,
+)
 from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
 from roundledger.server.aggregator.store import archived_rounds
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
@@ -214,3 +220,20 @@ async def test_backups_and_retention_reuse_the_stored_sum(monkeypatch, archive_s
     await asyncio.sleep(300)
     assert len(cluster.list_files(0, ".backup")) == 4
     assert not added_rounds and not cluster.list_files(0, "sums/")
+
+
+@run_simulated
+async def test_one_member_reads_the_updates_for_the_parity(monkeypatch):
+    built_rounds, build_parity = [], parities.build_parity
+
+    def record_build(store, commit):
+        built_rounds.append(commit.round_number)
+        return build_parity(store, commit)
+
+    monkeypatch.setattr(parities, "build_parity", record_build)
+    cluster = await start_cluster()
+    await run_paced_rounds(cluster, 4)
+    assert built_rounds == [1, 2, 3, 4]
+    histories = [node.members[0].store.history for node in cluster.nodes.values()]
+    (parity,) = {await history.find_parity(1) for history in histories}
+    assert parity

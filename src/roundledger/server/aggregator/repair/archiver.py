@@ -349,7 +349,7 @@ class Archiver:
         index = await history.read_index(number)
         if index != copy.index or copy.archived_index is None:
             return  # Repair or the pruner has replaced the content since the comparison.
-        await store_parity(self._store, index)
+        await store_parity(self._store, self._peers, index)
         if index.location in LOCAL_LOCATIONS:
             await store_backup(self._store, self._peers, index)
         if index.location is Location.SUM:

@@ -9,6 +9,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 
 from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -32,10 +33,10 @@ from roundledger.server.aggregator.store.final_index import (
 from roundledger.server.aggregator.store.space import EVICTION_MARGIN_ROUNDS, SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
+from roundledger.server.aggregator.store.verified import verify_sum
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError, StorageError
-from roundledger.training.aggregation import StripeSum
-from roundledger.training.sum_coding import encode_sum
+from roundledger.training.sum_coding import encode_sum, is_compact
 
 
 async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -130,7 +131,7 @@ async def open_backup_content(store: StripeStore, index: FinalIndex) -> RangeRea
     """Return a reader of the round's backup, which is computed from what `index` names."""
     commit, total_bytes = index.commit, index.count_content_bytes(store.stripe.payload_bytes)
     if store.backups.uses_sum(commit) and index.location not in SUM_LOCATIONS:
-        return await _open_sum(await store.compute_sum(commit))
+        return _open_bytes(await asyncio.to_thread(encode_sum, await store.compute_sum(commit)))
 
     async def read_range(start: int, stop: int) -> ByteRange:
         data = await store.history.read_content(index, start, min(stop, total_bytes))
@@ -168,11 +169,9 @@ async def _may_restore(store: StripeStore, commit: StripeCommit) -> bool:
     return False
 
 
-async def _open_sum(stripe_sum: StripeSum) -> RangeReader:
-    data = memoryview(await asyncio.to_thread(encode_sum, stripe_sum))
-
+def _open_bytes(data: Buffer) -> RangeReader:
     async def read_range(start: int, stop: int) -> ByteRange:
-        return ByteRange(data[start:stop], len(data))
+        return ByteRange(memoryview(data)[start:stop], len(data))
 
     return read_range
 
@@ -186,10 +185,13 @@ async def back_up_stored_sum(
             commit = (await store.history.read_index(round_number)).commit
             if sums.holds(commit) and not await store.backups.has_backup(commit):
                 _allocate_backup(store, commit)
-                if stored := await sums.load_sum(round_number):
-                    read_range = await _open_sum(stored.stripe_sum)
-                    del stored
-                    await store.backups.write_backup(commit, read_range)
+                data = await sums.read_encoded(commit)
+                # Release 0.3.0 stored the plain form, and members compare their backups' bytes.
+                if data and not is_compact(data, store.stripe.parameter_count):
+                    stripe_sum = await asyncio.to_thread(verify_sum, store.stripe, commit, data)
+                    data = bytes(await asyncio.to_thread(encode_sum, stripe_sum))
+                if data:
+                    await store.backups.write_backup(commit, _open_bytes(data))
     finally:
         _request_second_copy(store, peers, round_number)
         store.catalog.finish_task(round_number, RoundTask.BACK_UP_SUM)

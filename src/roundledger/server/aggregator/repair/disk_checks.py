@@ -35,7 +35,7 @@ class DiskChecks:
         store = self._store
         with suppress(*RECOVERABLE_ERRORS):
             async with self._pacer.schedule_bulk_step():
-                await self._states.verify_cached_states()
+                await self._states.scrub_cached_states()
         await self._weights.verify_cached_weights()
         for digest in store.deltas.list_keys():
             await store.verify_cached_delta(digest)
@@ -61,12 +61,12 @@ class DiskChecks:
         for key in self._states.list_snapshots():
             with suppress(*RECOVERABLE_ERRORS):
                 async with self._pacer.schedule_bulk_step():
-                    await self._states.load_snapshot(key)
+                    await self._states.check_snapshot(key)
             await wait_for_rate_limit(self._stripe, self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
             with suppress(*RECOVERABLE_ERRORS):
                 async with self._pacer.schedule_bulk_step():
-                    await self._states.sums.load_sum(round_number, checks_digest=True)
+                    await self._states.sums.check_sum(round_number)
             await wait_for_rate_limit(self._stripe, self._stripe.weights_bytes)
 
     async def check_final_round(self, round_number: int) -> None:

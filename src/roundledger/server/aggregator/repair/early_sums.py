@@ -15,6 +15,7 @@ from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.archiver import POLL_INTERVAL_MS, TAKEOVER_DELAY_MS
 from roundledger.server.aggregator.repair.backups import open_backup_content
+from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.store.archive import map_objects
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -91,6 +92,9 @@ class EarlySumCopier:
         is_durable = versions == self._versions.get(number)
         self._check_times[number] = MAX_INTEGER if is_durable else get_monotonic_ms() + min_age_ms
         self._versions[number] = versions
+        if not self._peers.get_rank(number):
+            async with store.history.lock_round(number):
+                await store_parity(store, self._peers, await store.history.read_index(number))
 
     async def _read_sum(self, index: FinalIndex) -> Buffer:
         """A backup was verified when it was written."""

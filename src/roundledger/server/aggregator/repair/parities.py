@@ -41,11 +41,20 @@ def xor_payloads(parity: bytearray, payloads: Iterable[Buffer]) -> None:
         values ^= np.frombuffer(payload, np.uint8)
 
 
-async def store_parity(store: StripeStore, index: FinalIndex) -> None:
-    """Call before the local updates that `index` names are deleted."""
+async def store_parity(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
+    """Call before the local updates that `index` names are deleted.
+
+    With `archive_sums`, one member has called this at finality, so the others read no update.
+    """
     has_updates = index.location in UPDATE_LOCATIONS and index.commit.update_count > 0
-    if store.archive and has_updates and _has_room(store):
-        await build_parity(store, index.commit)
+    if not (store.archive and has_updates and _has_room(store)):
+        return
+    if store.stripe.settings.archive_sums:
+        with suppress(UnavailableError, StorageError):
+            await restore_parity(store, peers, index.commit.round_number)
+        if await store.history.find_parity(index.commit.round_number):
+            return
+    await build_parity(store, index.commit)
 
 
 async def build_parity(store: StripeStore, commit: StripeCommit) -> None:

@@ -87,7 +87,7 @@ class Pruner:
         """Return False if the round is held now. The archiver deletes the archive's blocks."""
         store, history, number = self._store, self._store.history, index.commit.round_number
         result = await history.read_result(number)
-        await store_parity(store, index)
+        await store_parity(store, self._peers, index)
         summed = await self._store_sum(index)
         # `data remove` asks for the updates after its exclusion is logged. Either it finds them
         # withheld, or this barrier finds the exclusion.
