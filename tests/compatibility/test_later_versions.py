@@ -25,7 +25,7 @@ from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster
 
-EXPECTED_MESSAGE = r"has format version '?(2|3|99)'?; this release reads version [1-4]"
+EXPECTED_MESSAGE = r"has format version '?(2|3|4|99)'?; this release reads version [1-4]"
 NEXT_EXPORT_VERSIONS = {"manifest.bin": b" 4\n"}
 
 
