@@ -119,6 +119,11 @@ def jit_inline(function: Callable[P, R]) -> Kernel[P, R]:
     return Kernel(function, forceinline=True, _nrt=False)
 
 
+def jit_reordered(function: Callable[P, R]) -> Kernel[P, R]:
+    """Like `jit_inline`, but float sums may be reordered, so results can differ by processor."""
+    return Kernel(function, _nrt=False, fastmath={"reassoc", "contract", "nsz"})
+
+
 def has_cpu_feature(name: str) -> bool:
     """Return whether kernels are compiled for a processor with that LLVM feature."""
     import numba.core.registry

@@ -15,9 +15,10 @@ from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
-from roundledger.training.codecs.int8 import Int8Codec, accumulate_chunks, group_payloads
+from roundledger.training.codecs.int8 import Int8Codec, decode_chunk, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
-from roundledger.training.jit import jit
+from roundledger.training.intrinsics import prefer_wide_vectors
+from roundledger.training.jit import jit, jit_reordered
 from roundledger.training.optimizer import tabulate_step_scales
 
 FloatArray = NDArray[np.float32]
@@ -69,15 +70,17 @@ def measure_leverages(
         _measure_sparse_batch(batch, codec.layout, second_moments, get_step_scales(), rows)
         return rows
     for parameter_slice, byte_slice in codec.iterate_blocks(len(second_moments)):
-        scales = get_step_scales()[second_moments[parameter_slice]]
+        moments = second_moments[parameter_slice]
         blocks, first_row = [array[byte_slice] for array in arrays], 0
         if isinstance(codec, Int8Codec):
             for group, count in group_payloads(blocks):
-                _measure_int8_group(group, scales, rows[first_row : first_row + count])
+                _measure_int8_group(group, moments, get_step_scales(), rows[first_row:][:count])
                 first_row += count
         else:
             for block, row in zip(blocks, rows, strict=True):
-                measure_dense_leverage(codec.decode(block.data, len(scales)), scales, row)
+                _measure_decoded(
+                    codec.decode(block.data, len(moments)), moments, get_step_scales(), row
+                )
     return rows
 
 
@@ -98,13 +101,31 @@ def _measure_sparse_batch(
 
 @jit
 def _measure_int8_group(
-    payloads: tuple[ByteArray, ...], scales: FloatArray, rows: FloatArray
+    payloads: tuple[ByteArray, ...],
+    second_moments: NDArray[np.uint16],
+    step_scales: FloatArray,
+    rows: FloatArray,
 ) -> None:
-    values = np.empty(len(scales), np.int32)
-    for index in range(len(rows)):
-        values[:] = 0
-        accumulate_chunks(payloads[index], values, 1)
-        measure_dense_leverage(values, scales, rows[index])
+    values, scales = allocate_chunk(), allocate_chunk()
+    for chunk_index, start in enumerate(range(0, len(second_moments), CHUNK_PARAMETERS)):
+        look_up_scales(second_moments[start:], step_scales, scales)
+        for index in range(len(rows)):
+            decode_chunk(payloads[index], chunk_index, values.ravel())
+            measure_dense_leverage(values, scales, rows[index])
+
+
+@jit
+def _measure_decoded(
+    decoded: Int32Array,
+    second_moments: NDArray[np.uint16],
+    step_scales: FloatArray,
+    row: FloatArray,
+) -> None:
+    values, scales = allocate_chunk(), allocate_chunk()
+    for start in range(0, len(second_moments), CHUNK_PARAMETERS):
+        look_up_scales(second_moments[start:], step_scales, scales)
+        convert_chunk(decoded[start:], values)
+        measure_dense_leverage(values, scales, row)
 
 
 @jit
@@ -127,16 +148,40 @@ def measure_sparse_leverage(
 
 
 @jit
-def measure_dense_leverage(values: Int32Array, scales: FloatArray, row: FloatArray) -> None:
-    squares = np.zeros(-(-len(values) // GROUP_SIZE) * GROUP_SIZE, np.float32)
-    for index in range(len(values)):
-        step = np.float32(values[index]) * scales[index]
-        squares[index] = step * step
-    total, peak = 0.0, 0.0
-    for group in squares.reshape(-1, GROUP_SIZE // 4, 4):
+def allocate_chunk() -> FloatArray:
+    """Return a matrix for one chunk. Kernels read its width, because LLVM would unroll a loop of
+    constant length, and then gather across the rows."""
+    return np.zeros((CHUNK_PARAMETERS // GROUP_SIZE, GROUP_SIZE), np.float32)
+
+
+@jit
+def convert_chunk(integers: Accumulator, chunk: FloatArray) -> None:
+    """Fill `chunk` from the start of `integers`, and with zeros beyond their end."""
+    values, count = chunk.ravel(), min(len(integers), chunk.size)
+    for index in range(count):
+        values[index] = integers[index]
+    values[count:] = 0
+
+
+@jit
+def look_up_scales(
+    second_moments: NDArray[np.uint16], step_scales: FloatArray, chunk: FloatArray
+) -> None:
+    scales = chunk.ravel()
+    for index in range(min(len(second_moments), chunk.size)):
+        scales[index] = step_scales[second_moments[index]]
+
+
+@jit_reordered
+def measure_dense_leverage(values: FloatArray, scales: FloatArray, row: FloatArray) -> None:
+    """`values` and `scales` are from `allocate_chunk`."""
+    prefer_wide_vectors()
+    total, peak = np.float32(0), row[PEAK]
+    for group in range(values.shape[0]):
         group_total = np.float32(0)
-        for part in range(GROUP_SIZE // 4):
-            group_total += (group[part, 0] + group[part, 1]) + (group[part, 2] + group[part, 3])
-        total, peak = total + float(group_total), max(peak, float(group_total))
+        for lane in range(values.shape[1]):
+            step = values[group, lane] * scales[group, lane]
+            group_total += step * step
+        total, peak = total + group_total, max(peak, group_total)
     row[TOTAL] += total
-    row[PEAK] = max(row[PEAK], peak)
+    row[PEAK] = peak

@@ -12,21 +12,26 @@ from numpy.typing import NDArray
 
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
-from roundledger.training.codecs.int8 import Int8Codec, accumulate_chunks, group_payloads
+from roundledger.training.codecs.int8 import Int8Codec, decode_chunk, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
-from roundledger.training.jit import jit
+from roundledger.training.intrinsics import prefer_wide_vectors
+from roundledger.training.jit import jit, jit_reordered
 from roundledger.training.leverage import (
+    GROUP_SIZE,
     FloatArray,
+    allocate_chunk,
+    convert_chunk,
     get_step_scales,
+    look_up_scales,
     measure_dense_leverage,
     measure_sparse_leverage,
 )
 
-SKETCH_SIZE = 64
+SKETCH_SIZE = GROUP_SIZE
 # The columns of a host's row. For its update u and the aggregate a, they hold the sums of u * u,
 # u * a, u * u * abs(a) and the leverage, which is the square of u over Adam's denominator. Then
 # follow the highest leverage of any 64 aligned parameters, and a count sketch of u.
@@ -52,6 +57,11 @@ _MIN_COSINE_DEVIATIONS = 5
 _MIN_OVERLAP_THRESHOLD = 0.2
 _SIMILARITY_BLOCK_ROWS = 128
 _EPSILON = 1e-6
+
+# A block's totals and second moments, the step scale of each moment, and its first sign's counter.
+_Block = tuple[Accumulator, NDArray[np.uint16], FloatArray, int]
+# A chunk's totals, step scales and sketch signs, each from `allocate_chunk`.
+_Factors = tuple[FloatArray, FloatArray, FloatArray]
 
 
 class StripeStatistics(Record, frozen=True):
@@ -129,8 +139,9 @@ class StatisticsCollector:
                 totals = self._totals[parameter_slice]
                 magnitude += _sum_magnitudes(totals)
                 blocks = [memoryview(payload)[byte_slice] for payload in payloads]
-                scales = self._step_scales[self._second_moments[parameter_slice]]
-                self._measure_blocks(blocks, totals, scales, counter + parameter_slice.start, rows)
+                moments = self._second_moments[parameter_slice]
+                block = totals, moments, self._step_scales, counter + parameter_slice.start
+                self._measure_blocks(blocks, block, rows)
         self._aggregate_magnitude = float(magnitude)
         self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
 
@@ -139,23 +150,16 @@ class StatisticsCollector:
         rows = b"".join(self._rows[host_index] for host_index in host_indexes)
         return StripeStatistics(host_indexes, rows, len(self._totals), self._aggregate_magnitude)
 
-    def _measure_blocks(
-        self,
-        blocks: list[memoryview],
-        totals: Accumulator,
-        scales: FloatArray,
-        counter: int,
-        rows: FloatArray,
-    ) -> None:
-        codec = self._codec
+    def _measure_blocks(self, payloads: list[memoryview], block: _Block, rows: FloatArray) -> None:
+        codec, parameter_count = self._codec, len(block[0])
         if isinstance(codec, Int8Codec):
-            arrays = [codec.view_payload(block, len(totals)) for block in blocks]
+            arrays = [codec.view_payload(payload, parameter_count) for payload in payloads]
             for group, count in group_payloads(arrays):
-                _measure_int8_group(group, totals, scales, counter, rows[:count])
+                _measure_int8_group(group, block, rows[:count])
                 rows = rows[count:]
         else:
-            for block, row in zip(blocks, rows, strict=True):
-                _measure_dense(codec.decode(block, len(totals)), totals, scales, counter, row)
+            for payload, row in zip(payloads, rows, strict=True):
+                _measure_decoded(codec.decode(payload, parameter_count), block, row)
 
 
 @jit
@@ -216,38 +220,50 @@ def _measure_sparse(
 
 
 @jit
-def _measure_int8_group(
-    payloads: tuple[ByteArray, ...],
-    totals: Accumulator,
-    scales: FloatArray,
-    counter: int,
-    rows: FloatArray,
-) -> None:
-    values = np.empty(len(totals), np.int32)
-    for index in range(len(rows)):
-        values[:] = 0
-        accumulate_chunks(payloads[index], values, 1)
-        _measure_dense(values, totals, scales, counter, rows[index])
+def _fill_factors(block: _Block, start: int, factors: _Factors) -> None:
+    totals, second_moments, step_scales, counter = block
+    convert_chunk(totals[start:], factors[0])
+    look_up_scales(second_moments[start:], step_scales, factors[1])
+    signs = factors[2].ravel()
+    for index in range(len(signs)):
+        signs[index] = _apply_random_sign(np.float32(1), counter + start + index)
 
 
 @jit
-def _measure_dense(
-    values: Int32Array, totals: Accumulator, scales: FloatArray, counter: int, row: FloatArray
-) -> None:
-    # A floating-point sum vectorizes only if each lane has its own accumulator.
-    lanes = np.zeros((SKETCH_START + 1, SKETCH_SIZE), np.float32)
-    for start in range(0, len(values), SKETCH_SIZE):
-        for lane in range(min(SKETCH_SIZE, len(values) - start)):
-            index = np.uint64(start + lane)
-            value, total = np.float32(values[index]), np.float32(totals[index])
-            lanes[SQUARED_NORM, lane] += value * value
-            lanes[AGGREGATE_DOT, lane] += value * total
-            lanes[OVERLAP, lane] += value * value * abs(total)
-            lanes[SKETCH_START, lane] += _apply_random_sign(value, counter + start + lane)
-    for lane in range(SKETCH_SIZE):
-        for column in range(LEVERAGE):
-            row[column] += lanes[column, lane]
-        row[SKETCH_START + lane] += lanes[SKETCH_START, lane]
+def _measure_int8_group(payloads: tuple[ByteArray, ...], block: _Block, rows: FloatArray) -> None:
+    values, factors = allocate_chunk(), (allocate_chunk(), allocate_chunk(), allocate_chunk())
+    for chunk_index, start in enumerate(range(0, len(block[0]), CHUNK_PARAMETERS)):
+        _fill_factors(block, start, factors)
+        for index in range(len(rows)):
+            decode_chunk(payloads[index], chunk_index, values.ravel())
+            _measure_dense(values, factors, rows[index])
+
+
+@jit
+def _measure_decoded(decoded: Int32Array, block: _Block, row: FloatArray) -> None:
+    values, factors = allocate_chunk(), (allocate_chunk(), allocate_chunk(), allocate_chunk())
+    for start in range(0, len(decoded), CHUNK_PARAMETERS):
+        _fill_factors(block, start, factors)
+        convert_chunk(decoded[start:], values)
+        _measure_dense(values, factors, row)
+
+
+@jit_reordered
+def _measure_dense(values: FloatArray, factors: _Factors, row: FloatArray) -> None:
+    prefer_wide_vectors()
+    (totals, scales, signs), sketch = factors, row[SKETCH_START:]
+    squared_norm = aggregate_dot = overlap = np.float32(0)
+    for index in range(values.size):
+        value, total = values.flat[index], totals.flat[index]
+        squared_norm += value * value
+        aggregate_dot += value * total
+        overlap += value * value * abs(total)
+    row[SQUARED_NORM] += squared_norm
+    row[AGGREGATE_DOT] += aggregate_dot
+    row[OVERLAP] += overlap
+    for group in range(values.shape[0]):
+        for lane in range(values.shape[1]):
+            sketch[lane] += values[group, lane] * signs[group, lane]
     measure_dense_leverage(values, scales, row[LEVERAGE:])
 
 

@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.training.codecs.base import (
-    BLOCK_PARAMETERS,
     MAX_MAGNITUDE,
     SCALE_BYTES,
     Accumulator,
@@ -20,7 +20,8 @@ from roundledger.training.codecs.base import (
     write_magnitudes,
     write_scale,
 )
-from roundledger.training.jit import jit
+from roundledger.training.intrinsics import prefer_wide_vectors
+from roundledger.training.jit import jit, jit_inline
 
 MAX_CODE = 127
 MAX_SCALE = -(-MAX_MAGNITUDE // MAX_CODE)
@@ -124,21 +125,27 @@ def _find_defect(payload: ByteArray, squared_cap: int) -> tuple[int, int]:
 def _accumulate_group(
     payloads: tuple[ByteArray, ...], payload_count: int, totals: Accumulator, sign: int
 ) -> None:
-    for start in range(0, len(totals), BLOCK_PARAMETERS):
-        block, offset = (
-            totals[start : start + BLOCK_PARAMETERS],
-            start // CHUNK_PARAMETERS * RECORD_BYTES,
-        )
-        for index in range(payload_count):
-            accumulate_chunks(payloads[index][offset:], block, sign)
-
-
-@jit
-def accumulate_chunks(payload: ByteArray, totals: Accumulator, sign: int) -> None:
+    """Add chunk by chunk, so that the totals stay in the level-1 cache."""
     for chunk_index, start in enumerate(range(0, len(totals), CHUNK_PARAMETERS)):
         chunk = totals[start : start + CHUNK_PARAMETERS]
-        record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]
-        codes = record[SCALE_BYTES:].view(np.int8)
-        scale = sign * read_scale(record)
-        for index in range(len(chunk)):
-            chunk[index] += codes[index] * scale
+        for index in range(payload_count):
+            _add_record(payloads[index][chunk_index * RECORD_BYTES :], chunk, sign)
+
+
+@jit_inline
+def _add_record(record: ByteArray, chunk: Accumulator, sign: int) -> None:
+    prefer_wide_vectors()
+    codes, scale = record[SCALE_BYTES:], np.int32(sign * read_scale(record))
+    for index in range(len(chunk)):
+        chunk[index] += np.int32(np.int8(codes[index]) * scale)
+
+
+@jit_inline
+def decode_chunk(payload: ByteArray, chunk_index: int, values: NDArray[np.float32]) -> None:
+    """Write a whole chunk of values, which are 0 beyond the payload's end."""
+    prefer_wide_vectors()
+    record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]
+    codes, scale = record[SCALE_BYTES:], np.float32(read_scale(record))
+    for index in range(len(codes)):
+        values[index] = np.float32(np.int8(codes[index])) * scale
+    values[len(codes) :] = 0
