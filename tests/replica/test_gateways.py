@@ -12,6 +12,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway.mirror import IDLE_INTERVAL_MS
 from roundledger.server.replica.gateway.pool import compute_gateway_count
 from tests.replica.cluster import AUDITOR, ReplicaCluster
 from tests.simulation.gateways import SimulatedGateways
@@ -59,6 +60,7 @@ def simulate_gateways(scenario):
 
         async def run_scenario():
             await cluster.wait_for_mirrors()
+            await wait_until(lambda: all(node.state.open_round for node in cluster.nodes.values()))
             await scenario(cluster, cluster.list_follower_names()[0])
             assert not cluster.errors
 
@@ -166,6 +168,17 @@ async def test_gateway_of_a_paused_replica_answers_no_parked_poll(cluster, name)
     cluster.processes[name].resume()
     await asyncio.wait([poll])
     poll.exception()
+
+
+@simulate_gateways
+async def test_idle_gateways_fetch_entries_in_batches_until_a_poll_arrives(cluster, name):
+    cluster.call_counts.clear()
+    start_seconds = cluster.loop.time()
+    for index in range(10, 50):
+        await cluster.enroll_participant(index)
+    interval_count = 1000 * (cluster.loop.time() - start_seconds) / IDLE_INTERVAL_MS
+    assert cluster.call_counts[endpoints.FOLLOW_REPLICA] <= 6 * (interval_count + 2) < 40
+    await asyncio.wait_for(cluster.poll_gateway(name, 49), 0.05)
 
 
 @simulate_gateways

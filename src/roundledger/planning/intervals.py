@@ -18,7 +18,11 @@ def compute_batching_ms(state: LedgerState) -> int:
 
     The leader sends each entry to every aggregator. See journal/real-size.md.
     """
-    return _compute_batching_ms(state.manifest, state.policy, len(state.active_hosts))
+    policy, host_count = state.policy, len(state.active_hosts)
+    # Long rounds leave room for more, which lengthens no timeout.
+    slack_ms = min(host_count, policy.round_ms // MIN_BATCHES_PER_ROUND, MAX_BATCHING_MS)
+    needed_ms = _compute_batching_ms(state.manifest, policy, host_count)
+    return needed_ms and max(needed_ms, slack_ms)
 
 
 def scale_timeout_ms(manifest: Manifest, timeout_ms: int, host_count: int = 0) -> int:

@@ -42,6 +42,10 @@ class PollTracker(ABC):
     def finish_poll(self, presence: Presence) -> None:
         self._poll_counts[presence] -= 1
 
+    def has_polls(self) -> bool:
+        """Return whether any poll is in progress, or was since the last full report."""
+        return bool(self._recent_presences)
+
     async def send_reports(self) -> None:
         full_report_due_ms = 0
         while True:

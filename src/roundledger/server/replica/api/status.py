@@ -11,6 +11,7 @@ from roundledger.ledger.audits.explanations import describe_assurance, find_pace
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.state import LedgerState
+from roundledger.planning.useful_share import estimate_useful_share
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
@@ -114,6 +115,7 @@ class StatusService:
             audit_assurance=describe_assurance(state.audits.policy),
             round_ms=state.policy.round_ms,
             successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
+            useful_share=estimate_useful_share(state),
         )
 
     def _get_log_status(self) -> LogStatus:

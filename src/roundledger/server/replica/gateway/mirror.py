@@ -6,7 +6,7 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.checksums import is_intact
@@ -26,6 +26,8 @@ T = TypeVar("T")
 # From the start of the call that returned a view. Afterwards, requests ask the replica first.
 VIEW_LIFETIME_MS = 3 * endpoints.FOLLOW_WAIT_MS
 RETRY_DELAY_MS = 20
+# A gateway without polls, such as a busy leader's, fetches entries only this often.
+IDLE_INTERVAL_MS = 400
 
 
 class LedgerMirror:
@@ -46,13 +48,19 @@ class LedgerMirror:
         self._replica_name = replica_name
         self._settings = settings
         self._view_expiry_ms = self._applied_ms = 0
+        self._is_current = False
+        self._waiter_count = 0
+        self._is_needed = asyncio.Event()
         self._digests = StateDigests()
         self._digests.hash_state(state, self.applied_index)
         self._barriers = SharedCalls(self._run_barrier)
         self._memoized_values: dict[Hashable, Any] = {}
 
-    async def run(self) -> None:
+    async def run(self, has_polls: Callable[[], object]) -> None:
         while True:
+            if self._is_current and not (has_polls() or self._waiter_count):
+                self._is_needed.clear()
+                await wait_for_event(self._is_needed, IDLE_INTERVAL_MS)
             request = endpoints.FollowRequest(self.applied_index + 1, self.view)
             start_ms = get_monotonic_ms()
             try:
@@ -94,7 +102,7 @@ class LedgerMirror:
     async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:
         """Only the replica refuses a request, because this copy may merely be slow."""
         state = self.state
-        is_ready = await self.changes.wait_until(
+        is_ready = await self._wait_until(
             lambda: state.log_index >= log_index and self.is_available(), timeout_ms
         )
         if not is_ready or get_monotonic_ms() >= self._view_expiry_ms:
@@ -104,13 +112,21 @@ class LedgerMirror:
                 f"log_index={state.log_index} is behind min_log_index={log_index}"
             )
 
+    async def _wait_until(self, condition: Callable[[], bool], timeout_ms: int) -> bool:
+        self._is_needed.set()  # Also for a poll that is about to park.
+        self._waiter_count += 1
+        try:
+            return await self.changes.wait_until(condition, timeout_ms)
+        finally:
+            self._waiter_count -= 1
+
     async def _run_barrier(self, is_linearizable: bool) -> None:
         timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(is_linearizable)
         reply = await self._transport.call(
             self._replica_name, endpoints.PASS_BARRIER, request, timeout_ms=timeout_ms
         )
         log_index = reply.position.log_index
-        if not await self.changes.wait_until(lambda: self.applied_index >= log_index, timeout_ms):
+        if not await self._wait_until(lambda: self.applied_index >= log_index, timeout_ms):
             raise UnavailableError(f"the gateway of {self._replica_name} is behind {log_index=}")
 
     def _apply_reply(self, reply: endpoints.FollowReply) -> None:
@@ -132,7 +148,8 @@ class LedgerMirror:
             and self._digests.contradicts(check, self.state, self.applied_index)
         ):
             raise CorruptMemoryError(f"the state differs from that of {self._replica_name}")
-        self.has_caught_up |= self.applied_index >= reply.position.log_index
+        self._is_current = self.applied_index >= reply.position.log_index
+        self.has_caught_up |= self._is_current
         self._update_view(reply.view)
 
     def _update_view(self, view: endpoints.ReplicaView) -> None:

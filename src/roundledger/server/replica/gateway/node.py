@@ -83,7 +83,7 @@ class Gateway:
             tasks.create_task(duties.run(mirror.is_available, mirror.changes))
             tasks.create_task(passes.run())
             tasks.create_task(polls.send_reports())
-            tasks.create_task(mirror.run())
+            tasks.create_task(mirror.run(polls.has_polls))
 
     async def call_replica(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         return await self._transport.call(
