@@ -148,6 +148,8 @@ async def check_failure_reports(page, cluster):
     cluster.kill_nodes("replica-1", "replica-2")
     await expect(page.get_by_role("alert")).to_contain_text("replica-0 is not serving")
     await expect(get_section(page, "Lineage")).to_be_hidden()
+    await page.reload()
+    await expect(page.get_by_role("alert")).to_contain_text(cluster.node_urls["replica-1"])
     cluster.kill_nodes("replica-0")
     await expect(page.get_by_role("alert")).to_contain_text("out of date")
 

@@ -177,13 +177,13 @@ async def check_reload_keeps_the_scroll_position(page, url):
     await expect(page).to_have_title(re.compile("^Rounds · "))
     await page.evaluate("scrollTo(0, 200)")
     await page.reload()
-    await wait_for_refreshes(page)
+    await expect(get_rows(page, "Rounds")).to_have_count(ROUND_COUNT)
     assert await page.evaluate("scrollY") == 200
     await page.evaluate("location.hash = '#/rounds/2'")
     await expect(page).to_have_title(re.compile("^Round 2 · "))
     await page.reload()
     await page.go_back()
-    await wait_for_refreshes(page)
+    await expect(get_rows(page, "Rounds")).to_have_count(ROUND_COUNT)
     assert await page.evaluate("scrollY") == 200
 
 
@@ -199,7 +199,16 @@ async def check_table_updates_after_a_click_and_back(page, url):
     await page.unroute_all(behavior="ignoreErrors")
 
 
+async def check_another_site_reads_the_api(page, url, test_run):
+    """An aggregator's port is another origin, and its reply has no content security policy."""
+    await page.goto(test_run.cluster.node_urls["aggregator-0"] + "/v1/openapi.json")
+    read_json = "async (url) => (await fetch(url)).json()"
+    assert (await page.evaluate(read_json, f"{url}/v1/status"))["final_round"] == ROUND_COUNT
+    assert (await page.evaluate(read_json, f"{url}/v1/rounds/999"))["code"] == "not_found"
+
+
 async def check_navigation(page, url, test_run):
+    await check_another_site_reads_the_api(page, url, test_run)
     await check_reload_keeps_the_scroll_position(page, url)
     await check_table_updates_after_a_click_and_back(page, url)
 
