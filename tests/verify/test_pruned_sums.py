@@ -117,8 +117,8 @@ def test_a_round_that_was_not_fully_audited_is_exported_only_with_its_sums(finis
 
 def test_damaged_sum_is_named_and_repaired(colluded_run, tmp_path):
     export_after_pruning(colluded_run, tmp_path, (0, 1))
-    path = open_export(tmp_path, None).get_sum_path(FAKE_ROUND, 1)
-    path.write_bytes(bytes(path.stat().st_size))
+    path = (export := open_export(tmp_path, None)).get_sum_path(FAKE_ROUND, 1)
+    path.write_bytes(bytes(len(export.run.manifest.recipe.get_stripe_range(1))))
     with pytest.raises(VerificationError, match=f"{path.name}: it is not the committed aggregate"):
         replay_export(tmp_path)
     export_after_pruning(colluded_run, tmp_path, (0, 1))

@@ -32,7 +32,7 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
-from roundledger.training.sum_coding import decode_sum
+from roundledger.training.sum_coding import decode_sum, encode_sum
 from roundledger.verify.export_directory import (
     SUMS_MARKER,
     ExportDirectory,
@@ -197,10 +197,9 @@ class UpdateExporter:
             stripe_sum, _ = await asyncio.to_thread(
                 sum_update_file, source, recipe, stripe_index, commit.contribution_count
             )
-            return await asyncio.to_thread(write_file, path, stripe_sum.to_buffer())
+            return await asyncio.to_thread(lambda: write_file(path, encode_sum(stripe_sum)))
         stripe_sum = await fetch_sum(self._session, self._manifest, commit, stripe_index)
-        # An export holds plain integers, which any verifier can read.
-        return await asyncio.to_thread(lambda: write_file(path, stripe_sum.to_buffer()))
+        return await asyncio.to_thread(lambda: write_file(path, encode_sum(stripe_sum)))
 
     async def _ensure_updates(
         self, commit: CommittedRound, update_digests: Sequence[Digest]
