@@ -6,8 +6,8 @@ from functools import partial
 from unittest.mock import patch
 
 from benchmarks.reporting import create_parser, print_result
-from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.ledger.audits.round_secrets import compute_beacon_value
 from roundledger.owner.forecast import simulation
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.settings import RoundSettings, RunSettings

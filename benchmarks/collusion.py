@@ -135,13 +135,26 @@ class CollusionModel(FleetSimulation):
             self.reexecute_header(check.header)
 
     def _is_favourable(self, round_) -> bool:
-        """Return whether the colluders' part of the undealt cards is in its top third so far."""
-        deck, colluders, number = round_.audits.deck, self._list_passers(), round_.round_number
-        if deck is None or not colluders or round_.has_roster or not self.state.audits.pool.weights:
+        """Return whether the colluders' part of the unused positions is in its top third so far."""
+        allocation, colluders, number = (
+            round_.audits.allocation,
+            self._list_passers(),
+            round_.round_number,
+        )
+        if (
+            allocation is None
+            or not colluders
+            or round_.has_roster
+            or not self.state.audits.pool.weights
+        ):
             return False
-        own_count = sum(deck.shares.get(i, 0) for i in colluders) * deck.card_count / TOTAL_SHARE
+        own_count = (
+            sum(allocation.shares.get(i, 0) for i in colluders)
+            * allocation.position_count
+            / TOTAL_SHARE
+        )
         own_dealt, other_dealt = self._dealt_cards[number, True], self._dealt_cards[number, False]
-        odds = (own_count - own_dealt) / (deck.card_count - own_dealt - other_dealt)
+        odds = (own_count - own_dealt) / (allocation.position_count - own_dealt - other_dealt)
         insort(self._odds_per_key, odds / len(colluders))
         return odds / len(colluders) >= self._odds_per_key[2 * len(self._odds_per_key) // 3]
 

@@ -11,6 +11,7 @@ from hypothesis import HealthCheck, settings
 
 import roundledger
 from roundledger.network import runtime
+from roundledger.planning.warmup import load_ledger_kernels
 
 # Idle BLAS threads spin, on the cores that the other test processes need.
 runtime.limit_blas_threads()
@@ -33,6 +34,13 @@ def import_all_modules():
     for module in pkgutil.walk_packages(roundledger.__path__, "roundledger."):
         if not (module.name.endswith("__main__") or module.name.startswith(OPTIONAL_PACKAGES)):
             importlib.import_module(module.name)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_sessionstart(session):
+    """Fill Numba's cache once, or every worker and every server that a test starts would."""
+    if not (hasattr(session.config, "workerinput") or session.config.option.collectonly):
+        load_ledger_kernels()
 
 
 @pytest.hookimpl(trylast=True)

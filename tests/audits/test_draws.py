@@ -13,8 +13,8 @@ from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_cap_size, comput
 from roundledger.ledger.audits.state import AuditorPool, AuditPhase
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
-from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.pacing import find_pace_blocker
+from roundledger.planning.audits.timeouts import TimeoutPlanner
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import (
@@ -70,9 +70,9 @@ def test_draws_that_a_conviction_overtook_are_rejected_and_drawn_again():
     }
 
 
-def test_draws_from_a_damaged_deck_are_rejected():
+def test_draws_from_a_damaged_allocation_are_rejected():
     script = AuditScript(8, 2)
-    shares = script.open_round().audits.deck.shares
+    shares = script.open_round().audits.allocation.shares
     script.accept_hosts()
     shares[1000] ^= 1 << 30
     [command] = script.planner.plan_commands(script.time_ms)
@@ -117,13 +117,14 @@ def test_weights_apply_from_the_next_round():
     assert auditors == {(1, 1000), (1, 1001), (2, 1000)}
 
 
-def test_undealt_cards_carry_over():
+def test_unused_positions_carry_over():
     script = AuditScript(200, 10)
     script.run_rounds()
     counts = Counter(draw.auditor_indexes[0] for draw in script.list_draws())
-    deck = script.open_round().audits.deck
-    cards = {index: share * deck.card_count / TOTAL_SHARE for index, share in deck.shares.items()}
-    assert cards == pytest.approx({index: 80 - counts[index] + 20 for index in script.auditors})
+    allocation = script.open_round().audits.allocation
+    scale = allocation.position_count / TOTAL_SHARE
+    actual = {index: share * scale for index, share in allocation.shares.items()}
+    assert actual == pytest.approx({index: 80 - counts[index] + 20 for index in script.auditors})
 
 
 def test_every_pass_is_repeated_while_too_few_auditors_are_left_for_the_cap():
@@ -168,7 +169,7 @@ def test_a_short_absence_does_not_cost_a_working_auditor_its_queue():
 
 
 def test_the_last_audit_of_an_old_round_times_out_although_every_auditor_is_busy(monkeypatch):
-    monkeypatch.setattr(AuditorTracker, "_is_congested", lambda _: True)
+    monkeypatch.setattr(TimeoutPlanner, "_is_congested", lambda *_: True)
     script = AuditScript(20, 4)
     script.run_rounds()
     held_id = script.get_contribution(1, 0).contribution_id
@@ -380,7 +381,7 @@ def test_slow_host_that_is_slower_than_its_best_case_does_not_lapse(elapsed_roun
 
 
 def test_the_last_audit_times_out_near_the_bound_in_a_fleet_that_lacks_capacity(monkeypatch):
-    monkeypatch.setattr(AuditorTracker, "_is_congested", lambda _: True)
+    monkeypatch.setattr(TimeoutPlanner, "_is_congested", lambda *_: True)
     monkeypatch.setattr("roundledger.planning.audits.auditors.MIN_FAST_SHARE", 100)
     script = AuditScript(20, 4)
     script.run_rounds()

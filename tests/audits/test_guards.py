@@ -3,14 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.ledger.audits import pool
+from roundledger.ledger.audits import allocation, pool
 from roundledger.ledger.audits.coverage import is_coverage_due, is_covered, is_predictable
-from roundledger.ledger.audits.dealer import Dealer, _ShuffledDeck, build_draw
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
+from roundledger.ledger.audits.draw_generator import DrawGenerator, shuffle_allocation
+from roundledger.ledger.audits.draw_inputs import build_draw, hash_draw_inputs
+from roundledger.ledger.audits.draws import can_assign
 from roundledger.ledger.audits.duties import list_referee_audits
-from roundledger.ledger.audits.eligibility import may_audit, needs_referee
 from roundledger.ledger.audits.standing import find_standing_blocker, is_still_verified, is_verified
 from roundledger.ledger.audits.state import AuditPhase
+from roundledger.ledger.table.layout import KindCode, ReasonCode, RowSet
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.draws import (
@@ -39,15 +41,21 @@ def accept_round(host_count, auditor_count, **audit_fields):
     return script, script.get_contribution(1, 0)
 
 
-def create_dealer(script):
-    return Dealer(script.state, script.keyed_run.beacon.compute_value)
+def create_generator(script):
+    return DrawGenerator(script.state, script.keyed_run.beacon.compute_value)
+
+
+def draw_auditors(generator, contribution):
+    return generator.draw_auditors(contribution.row_array)[0]
+
+
+def list_unassigned_ids(script):
+    return script.state.table.list_ids(script.state.table.list_members(RowSet.UNASSIGNED))
 
 
 def build_command(script, **fields):
     state = script.state
-    return DrawAudits(
-        state.audits.pool.version, input_digest=pool.hash_draw_inputs(state), **fields
-    )
+    return DrawAudits(state.audits.pool.version, input_digest=hash_draw_inputs(state), **fields)
 
 
 def apply_draw(script, contribution, kind, *auditor_indexes):
@@ -88,11 +96,11 @@ def test_uncounted_draw_needs_an_independent_online_auditor_that_has_not_had_the
     script.apply(UpdateAuditors(offline=(1003,)))
     assert apply_draw(script, contribution, DrawKind.DUPLICATE, 1001, 1004)
     script.pass_audit(audit := script.get_audit(1, 0), 1001)
-    assert not needs_referee(script.state, audit)
+    assert not list_referee_audits(script.state)
     assert apply_draw(script, contribution, DrawKind.FRESH, 1000)
     assert not apply_draw(script, contribution, DrawKind.DUPLICATE, 1000, 1001, 1002, 1003)
     script.convict_participant(1001)
-    assert (contribution.audits.uncounted_indexes, script.state.audits.unassigned_ids) == ((), {})
+    assert (contribution.audits.uncounted_indexes, list_unassigned_ids(script)) == ((), [])
     script.pass_audit(audit, 1000)
     assert not apply_draw(script, contribution, DrawKind.DUPLICATE, 1004)
 
@@ -101,7 +109,7 @@ def test_depleted_pool_gets_no_draw_and_its_audits_do_not_reach_the_referee():
     script, contribution = accept_round(1, 9)
     participants = script.state.participants
     script.apply(UpdateAuditors(offline=tuple(script.auditors[1:])))
-    assert create_dealer(script).draw_auditors(contribution) is None
+    assert not draw_auditors(create_generator(script), contribution).auditor_indexes
     assert not apply_draw(script, contribution, DrawKind.FRESH, 1000)
     participants[1000].audits.invite_key = participants[0].audits.invite_key
     assert not list_referee_audits(script.state)
@@ -118,7 +126,7 @@ def test_only_the_first_timeout_of_a_counted_assignment_draws_three_replacements
     assert (audit.replacement_count, script.state.audits.pool.lapsed) == (3, {})
     apply_draw(script, contribution, DrawKind.REPLACEMENT, 1002, 1003, 1004)
     apply_timeouts(script, 1002)
-    assert (audit.replacement_count, list(script.state.audits.unassigned_ids)) == (1, [0])
+    assert (audit.replacement_count, list_unassigned_ids(script)) == (1, [0])
 
 
 def test_replacements_are_distinct_and_two_of_one_operator_count_once():
@@ -127,13 +135,16 @@ def test_replacements_are_distinct_and_two_of_one_operator_count_once():
     participants[1002].audits.invite_key = participants[1001].audits.invite_key
     apply_draw(script, contribution, DrawKind.FRESH, 1000)
     apply_timeouts(script, 1000)
-    assert sorted(create_dealer(script).draw_auditors(contribution).auditor_indexes) == [1001, 1002]
+    assert sorted(draw_auditors(create_generator(script), contribution).auditor_indexes) == [
+        1001,
+        1002,
+    ]
     apply_draw(script, contribution, DrawKind.REPLACEMENT, 1001, 1002)
     for key in (0, 99):
         audit_pass = AuditPass(1000, key, bytes(32), bytes(32))
         script.apply(entries.RecordPasses((Signed(audit_pass, SIGNATURE),)))
     script.pass_audit(audit, 1001)
-    assert not needs_referee(script.state, audit)
+    assert not list_referee_audits(script.state)
     script.pass_audit(audit, 1002)
     assert contribution.audits.auditor_indexes == (1001,)
     assert not is_verified(script.state, contribution)
@@ -142,13 +153,13 @@ def test_replacements_are_distinct_and_two_of_one_operator_count_once():
 
 
 @pytest.mark.parametrize(
-    "change", ["none", "attempt", "refill", "reveal", "outage", "growth", "no card"]
+    "change", ["none", "attempt", "refill", "reveal", "outage", "growth", "no position"]
 )
-def test_card_is_dealt_only_for_a_first_draw_from_a_secret_and_current_deck(change):
+def test_only_a_first_draw_uses_the_allocation_and_only_a_secret_and_current_one(change):
     script, contribution = accept_round(1, 8)
-    dealer = create_dealer(script)
-    [card] = dealer.draw_auditors(contribution).auditor_indexes
-    number = dealer.compute_number("sample", contribution)
+    generator = create_generator(script)
+    [allocated] = draw_auditors(generator, contribution).auditor_indexes
+    number = generator.compute_numbers("sample", contribution.row_array)
     match change:
         case "attempt":
             contribution.audits.attempt = 1
@@ -156,35 +167,45 @@ def test_card_is_dealt_only_for_a_first_draw_from_a_secret_and_current_deck(chan
             contribution.audits.header_count = 1
         case "reveal":
             script.apply(entries.RevealBeacon(script.keyed_run.beacon.compute_value(1)))
-            assert dealer.compute_number("sample", contribution) != number
+            assert generator.compute_numbers("sample", contribution.row_array) != number
         case "outage":
-            script.apply(UpdateAuditors(offline=tuple(set(script.auditors) - {card})[:2]))
+            script.apply(UpdateAuditors(offline=tuple(set(script.auditors) - {allocated})[:2]))
         case "growth":
             for index in (2000, 2001):
                 script.enroll(index, is_auditor=True)
             script.apply(UpdateAuditors(online=(2000, 2001)))
-        case "no card":
-            script.state.rounds[1].audits.deck.host_indexes = [1]
+        case "no position":
+            script.state.rounds[1].audits.allocation.host_indexes = [1000]
+            generator = create_generator(script)
     expected = DrawKind.CARD if change == "none" else DrawKind.FRESH
-    assert dealer.draw_auditors(contribution).kind is expected
+    assert draw_auditors(generator, contribution).kind is expected
 
 
-def test_deck_has_a_card_for_recent_and_new_hosts_and_as_many_undealt_ones(monkeypatch):
-    monkeypatch.setattr(pool, "MIN_UNDEALT_CARD_COUNT", 1)
+def test_allocation_has_a_position_for_recent_and_new_hosts_and_as_many_unused_ones(monkeypatch):
+    monkeypatch.setattr(allocation, "MIN_UNUSED_POSITION_COUNT", 1)
     script = AuditScript(3, 8)
     script.run_rounds(hosts=[0, 1])
     script.enroll(3)
-    deck = pool.build_deck(script.state, None)
-    assert (deck.host_indexes, deck.card_count) == ([0, 1, 3], 6)
+    built = allocation.build_allocation(script.state, None)
+    assert (built.host_indexes, built.position_count) == ([0, 1, 3], 6)
     script.apply(UpdateAuditors(offline=tuple(script.auditors[3:])))
-    assert pool.build_deck(script.state, None) is None
+    assert allocation.build_allocation(script.state, None) is None
 
 
-def test_deck_with_a_wrong_card_count_is_not_shuffled():
-    deck = pool.build_deck(AuditScript(3, 8).state, None)
-    deck.card_count ^= 2**20
-    with pytest.raises(CorruptMemoryError, match="card_count"):
-        _ShuffledDeck(deck, bytes(32))
+def test_allocation_with_a_wrong_position_count_is_not_shuffled():
+    state = AuditScript(3, 8).state
+    built = allocation.build_allocation(state, None)
+    built.position_count ^= 2**20
+    with pytest.raises(CorruptMemoryError, match="position_count"):
+        shuffle_allocation(state.table, built, bytes(32))
+
+
+@pytest.mark.parametrize(("column", "value"), [("is_ready", False), ("last_pardoned_round", 1)])
+def test_nothing_is_drawn_from_a_wrong_copy_of_the_pool(column, value):
+    script, contribution = accept_round(1, 3)
+    script.state.table.participants[column][-1] = value
+    with pytest.raises(CorruptMemoryError, match="auditors differ"):
+        draw_auditors(create_generator(script), contribution)
 
 
 def test_lapsed_keys_count_in_the_fleet_unless_audits_would_wait_for_good():
@@ -202,7 +223,7 @@ def test_sample_draw_leaves_later_contributions_undrawn_and_skips_removed_ones()
     command = build_command(script, next_undrawn_id=1, selections=selections)
     DrawChecker(script.state, script.keyed_run.beacon.compute_value).check_draws(command)
     script.apply(command)
-    assert list(script.state.rounds[1].audits.undrawn_hosts) == [1]
+    assert script.state.rounds[1].audits.list_hosts(RowSet.UNDRAWN_SAMPLE) == [1]
     script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.BEST_EFFORT),)))
     assert script.get_audit(1, 0).is_required
 
@@ -211,8 +232,8 @@ def test_replay_judges_exactly_the_secret_draws_that_the_ledger_applies():
     script, contribution = accept_round(2, 2, sample_ppm=0)
     script.run_planner()
     script.seal_round()
-    state, dealer = script.state, create_dealer(script)
-    host = 1 - dealer.draw_seal_sample(state.rounds[1]).contribution_id
+    state, generator = script.state, create_generator(script)
+    host = 1 - generator.draw_seal_sample(state.rounds[1])
     steered = build_command(script, selections=(Selection(1, host, host, AuditReason.SAMPLE),))
     checker = DrawChecker(state, script.keyed_run.beacon.compute_value)
     with pytest.raises(VerificationError, match="the sample of round 1"):
@@ -233,11 +254,15 @@ def test_replay_judges_exactly_the_secret_draws_that_the_ledger_applies():
 
 def test_only_the_first_draw_of_a_predictable_audit_may_follow_free_capacity():
     script, contribution = accept_round(1, 2, sample_ppm=0, coverage=Coverage.BLOCK)
-    assert not is_predictable(script.state, contribution, AuditReason.COVERAGE)
+    assert not is_predictable(
+        script.state.table.arrays, contribution.row, ReasonCode.COVERAGE.value
+    )
     script, contribution = accept_round(1, 2, sample_ppm=0, coverage=Coverage.LATEST)
-    substituted = replace(contribution, signed_header=script.build_header(0, executor_index=1000))
-    assert not is_predictable(script.state, contribution, AuditReason.SAMPLE)
-    assert not is_predictable(script.state, substituted, AuditReason.COVERAGE)
+    arrays, row = script.state.table.arrays, contribution.row
+    assert not is_predictable(arrays, row, ReasonCode.SAMPLE.value)
+    arrays.contributions["executor"][row] += 1
+    assert not is_predictable(arrays, row, ReasonCode.COVERAGE.value)
+    arrays.contributions["executor"][row] -= 1
     script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.COVERAGE),)))
     assert apply_draw(script, contribution, DrawKind.BALANCED, 1000)
     apply_timeouts(script, 1000)
@@ -248,9 +273,16 @@ def test_winner_of_a_game_and_anybody_after_a_contrary_pass_may_not_confirm_it()
     script, contribution = accept_round(1, 3)
     challenge = script.build_challenge(1000, contribution.signed_header, "false").challenge.body
     contribution.unconfirmed_challenges = (challenge,)
-    assert [i for i in script.auditors if may_audit(script.state, contribution, i)] == [1001, 1002]
-    contribution.audits.auditor_indexes = (1001,)
-    assert not may_audit(script.state, contribution, 1002)
+    table = script.state.table
+
+    def list_eligible():
+        kind, rows = KindCode.SPARE.value, table.participant_rows
+        return [i for i in script.auditors if can_assign(table.arrays, 0, kind, rows[i], False)]
+
+    assert list_eligible() == [1001, 1002]
+    assert apply_draw(script, contribution, DrawKind.FRESH, 1001)
+    script.pass_audit(script.get_audit(1, 0), 1001)
+    assert list_eligible() == []
 
 
 def test_share_of_the_passes_is_repeated():
@@ -263,7 +295,7 @@ def test_share_of_the_passes_is_repeated():
 def test_varying_slot_needs_no_audit():
     script, contribution = accept_round(1, 1)
     script.apply(entries.RecordVariation(contribution.signed_header))
-    assert not script.state.rounds[1].audits.required_ids
+    assert not script.state.rounds[1].audits.count_members(RowSet.REQUIRED)
 
 
 @pytest.mark.parametrize("coverage", [Coverage.LATEST, Coverage.BLOCK])

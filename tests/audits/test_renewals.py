@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.ledger.audits.pool import hash_draw_inputs
+from roundledger.ledger.audits.draw_inputs import hash_draw_inputs
 from roundledger.ledger.audits.renewals import build_renewal
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry

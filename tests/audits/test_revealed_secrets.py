@@ -2,8 +2,8 @@
 
 import pytest
 
-from roundledger.ledger.audits.dealer import Dealer
 from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Entry, RevealBeacon
 from roundledger.protocol.manifest import Policy, PolicyV2
@@ -34,7 +34,8 @@ def find_next_secret(script):
         values.append(script.keyed_run.beacon.compute_value(position))
         return values[-1]
 
-    Dealer(script.state, compute_value).compute_number("sample", script.get_contribution(1, 1))
+    rows = script.get_contribution(1, 1).row_array
+    DrawGenerator(script.state, compute_value).compute_numbers("sample", rows)
     return values[0]
 
 
@@ -85,7 +86,7 @@ def test_restored_ledger_draws_from_no_secret_that_the_lost_one_revealed(
     def record_secrets(checker, command):
         """The leader checks exactly the draws that it logs."""
         check_draws(checker, command)
-        secrets.update(checker._dealer._secrets.values())
+        secrets.update(checker._generator._secrets.values())
 
     async def run_until_final(round_number):
         for name in cluster.node_names:

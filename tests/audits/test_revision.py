@@ -137,6 +137,7 @@ def test_uncounted_pass_of_a_final_fake_convicts(is_revised):
     [idle_index] = set(script.auditors) - set(audit.assignments)
     apply_draw(script, contribution, DrawKind.DUPLICATE, idle_index)
     script.pass_audit(audit, idle_index)
+    script.answer_audits()
     script.settle_rounds()
     reexecute_final_header(script, contribution.signed_header)
     assert (idle_index in script.state.convictions) == is_revised

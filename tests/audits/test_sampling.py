@@ -3,10 +3,11 @@
 from roundledger.ledger.audits import pool
 from roundledger.ledger.audits.coverage import is_coverage_due, is_covered
 from roundledger.ledger.audits.draw_check import DrawChecker
-from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks
-from roundledger.ledger.audits.eligibility import needs_referee
+from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks, list_referee_audits
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.audits.standing import find_standing_blocker
+from roundledger.ledger.table.layout import RowSet
+from roundledger.ledger.table.views import get_contribution
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind, Selection
@@ -18,7 +19,7 @@ from tests.audits.test_guards import (
     apply_draw,
     apply_timeouts,
     build_command,
-    create_dealer,
+    create_generator,
 )
 from tests.ledger.script import ROUND_MS
 
@@ -89,7 +90,7 @@ def test_spare_audit_survives_a_conviction_and_holds_no_block():
     assert list_audit_tasks(state, get_audit_queues(state), idle_index) == ()
     script.convict_participant(idle_index)
     assert script.get_audit(1, 0).is_assigned_to(spare_index)
-    assert is_covered(state, state.rounds[1]) and not state.audits.unassigned_ids
+    assert is_covered(state, state.rounds[1]) and not state.table.count_members(RowSet.UNASSIGNED)
 
 
 def test_pass_with_a_pending_repeat_holds_a_round_that_has_unaudited_slots():
@@ -121,7 +122,8 @@ def test_replay_checks_the_seal_samples_of_two_rounds_in_one_entry():
 def test_seal_sample_from_a_damaged_state_is_rejected():
     script = AuditScript(2, 1, sample_ppm=0)
     commit_unsampled_round(script)
-    facts = create_dealer(script).draw_seal_sample(script.state.rounds[1]).audits
+    row = create_generator(script).draw_seal_sample(script.state.rounds[1])
+    facts = get_contribution(script.state.table, row).audits
     facts.header_count += 1
     command = build_command(script)
     facts.header_count -= 1
@@ -163,7 +165,7 @@ def test_best_effort_audit_needs_no_referee_and_its_dispute_is_not_backlog():
     participants = script.state.participants
     participants[1000].audits.invite_key = participants[0].audits.invite_key
     script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.BEST_EFFORT),)))
-    assert not needs_referee(script.state, script.get_audit(1, 0))
+    assert not list_referee_audits(script.state)
     script.apply(script.build_challenge(1000, contribution.signed_header, "false"))
     assert count_backlog_rounds(script.state) == 0
 

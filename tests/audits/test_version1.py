@@ -7,6 +7,7 @@ from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.audits.version1.assignment import list_due_audits
 from roundledger.ledger.audits.version1.selection import compute_sample_size
 from roundledger.ledger.state import create_state
+from roundledger.ledger.table.layout import RowSet
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries, orders
 from roundledger.protocol.manifest import MILLION, Coverage
@@ -82,7 +83,7 @@ def test_free_capacity_attracts_no_reassigned_coverage_audit():
 def test_best_effort_audit_of_the_only_live_auditor_stays_unassigned():
     script = LedgerScript(2, auditors=(0, 1))
     script.run_rounds()
-    [index] = script.state.rounds[1].audits.unselected_hosts
+    [index] = script.state.rounds[1].audits.list_hosts(RowSet.UNSELECTED)
     capacity, target = entries.AuditCapacity(index, 1), entries.AuditTarget(1, index)
     script.apply(entries.AssignAudits((capacity,), (), (target,)))
     assert [audit.assignees for audit in script.state.audits.pending.values()] == [[index], []]

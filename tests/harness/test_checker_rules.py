@@ -14,6 +14,7 @@ from roundledger.harness.checker.violations import Check, ViolationError, Violat
 from roundledger.harness.decisions import derive_decisions
 from roundledger.ledger.audits.duties import group_audit_tasks, list_referee_audits
 from roundledger.ledger.certification import build_final_slot
+from roundledger.ledger.table.layout import RowSet
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.manifest import MILLION
@@ -195,7 +196,7 @@ def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
 def test_pass_outside_the_sample_does_not_lift_the_backlog_bound():
     script = LedgerScript(backlog_bound=1)
     script.run_rounds()
-    header = script.get_header(1, next(iter(script.state.rounds[1].audits.unselected_hosts)))
+    header = script.get_header(1, script.state.rounds[1].audits.list_hosts(RowSet.UNSELECTED)[0])
     script.apply(script.build_challenge(FIRST_AUDITOR, header, "fake"))
     script.reexecute_header(header)
     script.expect_rejection(entries.OpenRound(2), "backlog bound")
@@ -241,6 +242,7 @@ def test_advisory_settles_a_challenge_after_the_executors_pardon():
     script = AuditScript(3, 3)
     script.run_rounds(fakes=[0])
     header = script.get_header(1, 0)
+    script.answer_audits()
     script.settle_rounds()
     final_slot = build_final_slot(script.state, None, script.final_rounds[0].contributions[0])
     first, second = (

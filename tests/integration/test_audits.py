@@ -3,11 +3,12 @@
 import asyncio
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.fleet_messages import ParticipantSpec
-from roundledger.ledger.audits.dealer import Dealer
+from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.owner.settings import AuditSettings
 from roundledger.protocol.errors import VerificationError
 from roundledger.verify.export import export_run
@@ -67,7 +68,7 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
     assert {i for slot in slots if slot.host_index > 2 for i in slot.auditor_indexes} <= {0, 1, 2}
     assert [len(slot.auditor_indexes) for slot in slots if slot.host_index == 2][:4] == [2] * 4
     assert report.checked_counts["audit_draws"] > len(slots)
-    monkeypatch.setattr(Dealer, "is_repeated", lambda *_: True)
+    monkeypatch.setattr(DrawGenerator, "select_repeated", lambda _, rows: np.ones(len(rows), bool))
     with pytest.raises(VerificationError, match="does not follow from the beacon"):
         replay_export(tmp_path / "export")
 

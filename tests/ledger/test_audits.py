@@ -1,5 +1,6 @@
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from roundledger.ledger.audits.duties import list_referee_audits
@@ -68,11 +69,11 @@ def test_free_capacity_attracts_coverage_audits_but_no_sample():
 
 
 def test_declared_capacity_counts_only_as_far_as_recent_passes_support_it():
-    throughput, declared = AuditThroughput(ROUND_MS), {0: 64, 1: 64}
+    throughput, declared = AuditThroughput(ROUND_MS), np.array([64, 64])
     signed_pass = Signed(AuditPass(1, 0, bytes(32), bytes(32)), SIGNATURE)
     throughput.record_passes(entries.RecordPasses((signed_pass,) * 20), time_ms=0)
-    assert throughput.limit_capacities(declared, ROUND_MS - 1) == {0: 1, 1: 6}
-    assert throughput.limit_capacities(declared, ROUND_MS) == {0: 1, 1: 1}
+    assert throughput.limit_capacities([0, 1], declared, ROUND_MS - 1).tolist() == [1, 6]
+    assert throughput.limit_capacities([0, 1], declared, ROUND_MS).tolist() == [1, 1]
 
 
 def test_public_beacon_values_predict_the_next_sample_no_better_than_chance():
@@ -235,15 +236,16 @@ def test_repeat_convicts_the_host_and_the_auditor_who_passed_it():
     script.run_rounds(fakes=[0])
     script.assign_audits()
     [audit] = script.state.audits.pending.values()
+    [passer] = audit.assignees
     script.pass_audit(audit)
     assert script.get_finality_code() == "repeats"
     script.reveal_beacon()
     script.assign_audits()
     [repeat] = script.state.audits.pending.values()
-    assert repeat.assignees != audit.assignees
+    assert repeat.assignees != [passer]
     script.apply(script.build_challenge(repeat.assignees[0], repeat.signed_header))
     script.reexecute_header(repeat.signed_header)
-    assert get_offences(script) == {0: Offence.FALSE_HEADER, audit.assignees[0]: Offence.FALSE_PASS}
+    assert get_offences(script) == {0: Offence.FALSE_HEADER, passer: Offence.FALSE_PASS}
 
 
 def test_convicted_auditor_loses_its_passes_and_their_coverage():

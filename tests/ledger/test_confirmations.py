@@ -76,6 +76,7 @@ def test_other_result_convicts_whoever_is_wrong_even_after_the_round_is_final(va
 
 def test_pass_of_the_convicted_header_goes_to_the_referee():
     script, audit = win_challenge("false")
+    passer = audit.assignees[-1]
     script.pass_audit(audit)
     script.assign_audits()
     assert not any(item.assignees for item in script.state.audits.pending.values())
@@ -83,7 +84,7 @@ def test_pass_of_the_convicted_header_goes_to_the_referee():
     script.reexecute_header(task.header)
     assert list_convicted_auditors(script) == {
         CHALLENGER: Offence.FALSE_CHALLENGE,
-        audit.assignees[-1]: Offence.FALSE_PASS,
+        passer: Offence.FALSE_PASS,
     }
 
 

@@ -5,10 +5,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.ledger.audits import dealer
+from roundledger.ledger.audits import draw_generator
 from roundledger.ledger.audits.coverage import is_covered, list_undrawn_rounds
 from roundledger.ledger.audits.hooks import count_backlog_rounds
-from roundledger.ledger.audits.lifecycle import refresh_audit
+from roundledger.ledger.audits.lifecycle import refresh_contribution
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.audits.version1 import assignment
@@ -99,7 +99,8 @@ def test_later_pass_covers_only_one_slot_of_a_substitute_in_a_round():
     script.convict_participant(3)
     script.run_rounds(hosts=[])
     round_, substitute_index = script.open_round(), AUDITORS[0]
-    script.state.participants[substitute_index].audits.covered_indexes[True] = 10**6
+    row = script.state.table.participant_rows[substitute_index]
+    script.state.table.participants["covered_indexes"][row, 1] = 10**6
     for host_index in range(3):
         round_.substitutions[host_index] = {substitute_index: script.time_ms}
     script.accept_hosts([0])
@@ -136,10 +137,10 @@ def test_convicted_challengers_result_needs_no_confirmation():
     contribution, challenger_index = script.get_contribution(1, 0), script.auditors[0]
     challenge = script.build_challenge(challenger_index, contribution.signed_header).challenge
     contribution.unconfirmed_challenges = (challenge.body,)
-    refresh_audit(script.state, contribution)
+    refresh_contribution(script.state, contribution)
     assert contribution.audits.phase is AuditPhase.CONFIRMING
     script.convict_participant(challenger_index)
-    refresh_audit(script.state, contribution)
+    refresh_contribution(script.state, contribution)
     assert contribution.audits.phase is AuditPhase.PENDING
 
 
@@ -150,12 +151,17 @@ def test_order_that_leaves_an_auditor_active_keeps_its_audits():
     assert len(script.state.audits.queues[script.auditors[0]]) == 3
 
 
-def test_weighted_draw_finds_the_only_candidate_after_its_last_trial(monkeypatch):
-    monkeypatch.setattr(dealer, "MAX_TRIAL_COUNT", 0)
-    script = AuditScript(1, 2, repeat_ppm=MILLION)
+def test_weighted_draw_finds_the_only_candidate_after_its_last_trial():
+    script = AuditScript(20, 100, repeat_ppm=MILLION)
+    participants = script.state.participants
+    for index in (*range(20), *script.auditors[2:]):
+        participants[index].audits.invite_key = bytes(32)
     script.run_rounds()
-    script.answer_audits()
-    assert sorted(script.get_contribution(1, 0).audits.auditor_indexes) == script.auditors
+    for _ in range(2):
+        script.advance_time(250)
+        script.answer_audits()
+    for contribution in script.state.rounds[1].iterate_contributions():
+        assert sorted(contribution.audits.auditor_indexes) == script.auditors[:2]
 
 
 def test_version_1_best_effort_audit_is_neither_repeated_nor_the_referees():
@@ -201,15 +207,14 @@ def test_version_1_coverage_audits_go_to_capacity_that_required_audits_leave():
     assert counts == {first: 1, second: 1, third: 8}
 
 
-def test_wrong_replacement_count_draws_no_more_often_than_there_are_keys():
+def test_wrong_replacement_count_draws_no_more_often_than_there_are_keys(monkeypatch):
     script = AuditScript(1, 2)
     script.run_rounds()
     script.get_audit(1, 0).replacement_count = 10_000
-    draw_weighted = Mock(return_value=None)
-    audit_dealer = script.planner._dealer
-    audit_dealer._draw_weighted = draw_weighted
-    audit_dealer.draw_auditors(script.get_contribution(1, 0))
-    assert draw_weighted.call_count == 3
+    monkeypatch.setattr(draw_generator, "_draw_auditors", draw_auditors := Mock())
+    script.planner._generator.draw_auditors(script.get_contribution(1, 0).row_array)
+    *_, draw_counts, _, _, _ = draw_auditors.call_args.args
+    assert draw_counts.tolist() == [3]
 
 
 def test_referees_pass_of_later_work_covers_an_unaudited_contribution():
@@ -218,7 +223,7 @@ def test_referees_pass_of_later_work_covers_an_unaudited_contribution():
     for host_index in range(2):
         contribution = script.get_contribution(2, host_index)
         contribution.audits.is_passed_by_referee = True
-        refresh_audit(script.state, contribution)
+        refresh_contribution(script.state, contribution)
     assert find_standing_blocker(script.state, script.state.rounds[1]) is None
 
 

@@ -14,7 +14,7 @@ def test_round_becomes_final_only_after_commit_audits_and_window():
     script = LedgerScript()
     round_ = script.open_round()
     script.accept_hosts()
-    script.expect_rejection(entries.Seal(round_.open_index), "takes updates for 1000 ms")
+    script.expect_rejection(entries.Seal(round_.open_index), "takes updates for 1.0 s")
     script.seal_round()
     finalize = entries.Finalize(round_.seal_index)
     script.expect_rejection(finalize, "not committed")
@@ -24,7 +24,7 @@ def test_round_becomes_final_only_after_commit_audits_and_window():
     script.expect_rejection(finalize, "1 required audits pending")
     script.pass_all_audits()
     script.time_ms += 4 * ROUND_MS - 1
-    script.expect_rejection(finalize, "can be challenged for 1 ms")
+    script.expect_rejection(finalize, "can be challenged for 0.0 s")
     script.time_ms += 1
     script.apply(finalize)
 

@@ -8,7 +8,6 @@ import lzma
 import pytest
 
 from roundledger.ledger.audits import hooks
-from roundledger.ledger.snapshots import encode_canonical_state
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.encoding import decode
@@ -16,6 +15,7 @@ from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rules import LATEST_REVISION
 from tests.compatibility.generate_version2_ledgers import record_ledger
 from tests.compatibility.test_released_transition import LEDGERS_PATH, Ledgers
+from tests.oracle.description import describe_frozen_state, describe_state
 from tests.oracle.frozen import state as frozen_state
 from tests.oracle.frozen import transition as frozen_transition
 from tests.simulation.scenario import Scenario
@@ -27,8 +27,7 @@ def compare_transitions(signed_manifest, encoded_entries):
     for log_index, entry in enumerate(encoded_entries, 1):
         outcome = vars(apply_entry(state, entry))
         assert outcome == vars(frozen_transition.apply_entry(expected_state, entry)), log_index
-        # The encoding keeps the order of dictionaries, which enters the digests of draws.
-        assert encode_canonical_state(state) == encode_canonical_state(expected_state), log_index
+        assert describe_state(state) == describe_frozen_state(expected_state), log_index
     assert state.final_round
 
 

@@ -25,10 +25,10 @@ def test_assigned_audit_times_out_by_the_amended_timeout():
     script.apply_order(build_timing(audit_timeout_ms=HOUR_MS))
     script.run_rounds()
     script.run_planner()
-    [assignment] = script.get_audit(1, 0).assignments.values()
+    [index] = script.get_audit(1, 0).assignments
     script.apply_order(build_timing())
     script.advance_time(3 * ROUND_MS)
-    assert assignment.is_expired
+    assert script.get_audit(1, 0).assignments[index].is_expired
 
 
 def test_stall_of_the_leader_counts_by_the_amended_round_length():

@@ -1,10 +1,12 @@
 """The order of an auditor's first audits and duplicates, and the leader's prediction of it."""
 
+import numpy as np
 import pytest
 
 from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.planning.audits.answer_times import AnswerPredictor
-from roundledger.planning.audits.weights import Device
+from roundledger.planning.audits.queues import list_queued_audits
+from roundledger.planning.audits.weights import Devices
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind
 from tests.audits.script import AuditScript
@@ -24,13 +26,19 @@ def list_task_ids(script, auditor_index):
     return [task.contribution_id for task in group_audit_tasks(script.state)[auditor_index]]
 
 
-def predict_answers(script, elapsed_rounds, device):
+def predict_times_ms(script, rows, time_ms, duty, is_host):
+    table = script.state.table
+    devices = Devices(*(np.full(len(table.participants), value) for value in (duty, is_host)))
+    queued = list_queued_audits(table)
+    return AnswerPredictor(script.state).predict_answers(np.array(rows), queued, devices, time_ms)
+
+
+def predict_answers(script, elapsed_rounds, duty, is_host):
     """Return the answers' times in round lengths from the opening of round 1."""
-    predictor = AnswerPredictor(script.state, lambda index: device)
-    opened_ms = script.state.rounds[1].opened_ms
+    opened_ms, ids = script.state.rounds[1].opened_ms, list(script.state.audits.pending)
     time_ms = opened_ms + int(elapsed_rounds * ROUND_MS)
-    times_ms = predictor.predict_answers(script.state.audits.pending, time_ms)
-    return {key: (answer_ms - opened_ms) / ROUND_MS for key, answer_ms in times_ms.items()}
+    times = (predict_times_ms(script, ids, time_ms, duty, is_host) - opened_ms) / ROUND_MS
+    return {key: time for key, time in zip(ids, times, strict=True) if time < np.inf}
 
 
 def test_a_later_draw_does_not_displace_a_duplicate():
@@ -72,7 +80,7 @@ def test_an_answer_is_predicted_from_the_shortest_queue(is_host, elapsed_rounds,
     for host_index in range(3):
         assign_audit(script, 1, host_index, FIRST)
     assign_audit(script, 1, 2, SECOND, DrawKind.DUPLICATE)
-    actual = predict_answers(script, elapsed_rounds, Device(0.2, is_host))
+    actual = predict_answers(script, elapsed_rounds, 0.2, is_host)
     assert actual == pytest.approx(expected, abs=0.01)
 
 
@@ -104,6 +112,5 @@ def test_a_repeat_yields_to_three_later_rounds_until_finality_waits_for_it(
     script.run_rounds(open_round - 1)
     new_id = assign_audit(script, audited_round, 0, FIRST)
     assert (list_task_ids(script, FIRST) == [old_id, new_id]) == is_repeat_first
-    predictor = AnswerPredictor(script.state, lambda index: Device(100, is_host=False))
-    answer_ms = predictor.predict_answers([new_id], script.time_ms)[new_id]
+    [answer_ms] = predict_times_ms(script, [new_id], script.time_ms, 100.0, is_host=False)
     assert round(answer_ms / (100 * ROUND_MS)) == 1 + is_repeat_first

@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import Mock
 
+from roundledger.ledger.audits.state import AuditState
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.orders import EndRun, Pause
@@ -137,13 +138,13 @@ def test_run_with_too_few_hosts_asks_for_invites():
     assert "invite more" in replica.list_causes("min_contributions")[0]
 
 
-def test_causes_name_the_auditors_of_the_oldest_round():
+def test_causes_name_the_auditors_of_the_oldest_round(monkeypatch):
     first, second = FIRST_AUDITOR, FIRST_AUDITOR + 1
     assert "no auditor is enrolled" in StatusReplica(auditor_count=0).list_causes("audits")[0]
     replica = StatusReplica(host_count=1)
 
     def list_causes(online_indexes, audits, is_known=True):
-        replica.state.audits.pending = dict(enumerate(audits))
+        monkeypatch.setattr(AuditState, "iterate_audits", lambda _: audits)
         replica.set_online(online_indexes, is_known)
         return replica.list_causes("audits")[:-1]
 

@@ -5,12 +5,15 @@ import copy
 import time
 from collections.abc import Callable
 from typing import NamedTuple
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from roundledger.consensus.membership import NO_QUORUM
 from roundledger.ledger.admission import Admission
+from roundledger.ledger.audits.state import RoundAudits
 from roundledger.ledger.audits.version1 import selection
+from roundledger.ledger.table.layout import RowSet
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from tests.simulation.patching import replace_attribute
 
@@ -150,13 +153,19 @@ def finalize_with_an_open_challenge(find_finality_blocker, state, *arguments):
 
 @register_bug("P6", "ledger.audits.hooks:find_audit_blocker")
 def finalize_with_pending_audits(find_audit_blocker, state, round_, **options):
-    audits = replace(round_.audits, required_ids={})
-    return find_audit_blocker(state, replace(round_, audits=audits), **options)
+    count_members = RoundAudits.count_members
+
+    def count_other_members(audits, row_set):
+        return 0 if row_set is RowSet.REQUIRED else count_members(audits, row_set)
+
+    with patch.object(RoundAudits, "count_members", count_other_members):
+        return find_audit_blocker(state, round_, **options)
 
 
-@register_bug("P6", "ledger.audits.coverage:iterate_coverable")
-def finalize_substituted_slots_without_coverage(iterate_coverable, *arguments):
-    return (item for item in iterate_coverable(*arguments) if not item.is_substituted)
+@register_bug("P6", "ledger.audits.coverage:list_coverable")
+def finalize_substituted_slots_without_coverage(list_coverable, round_):
+    items = round_.table.contributions.take(rows := list_coverable(round_))
+    return rows[items["host"] == items["executor"]]
 
 
 @register_bug("P6", "ledger.rounds:accept_headers")

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, structs
 
+from roundledger.ledger.table.storage import Table
 from roundledger.protocol.digests import DIGEST_BYTES
 
 BUFFER_TYPES = (bytes, bytearray, memoryview)
@@ -79,6 +80,8 @@ def _list_children(field):
             Field(holder, f"{path}.{name}", getattr(value, name), partial(_set_field, field, name))
             for name in value.__struct_fields__
         ]
+    if isinstance(value, Table):
+        return list(_iterate_table_fields(field))
     if isinstance(value, dict):
         items, store_item = value.items(), value.__setitem__
     elif isinstance(value, list | deque):
@@ -97,6 +100,25 @@ def _list_children(field):
     else:
         return []
     return [Field(holder, path, item, partial(store_item, key)) for key, item in items]
+
+
+def _iterate_table_fields(field):
+    """Yield each used cell. Its store changes the array in place, which views share."""
+    holder, path, table, _ = field
+    for name in "first_id", "headers", "challenges", "participant_rows", "encoded_pool":
+        yield Field(holder, f"{path}.{name}", getattr(table, name), partial(setattr, table, name))
+    for name, array in table.get_used_arrays()._asdict().items():
+        for column_name in array.dtype.names or [""]:
+            column = array[column_name] if column_name else array
+            for index in np.ndindex(column.shape) if column_name != "padding" else ():
+                store_cell = partial(_set_cell, column, index)
+                yield Field(holder, f"{path}.{name}.{column_name}", column.item(index), store_cell)
+
+
+def _set_cell(column, index, item):
+    """A bit beyond a narrow cell stands for its highest one."""
+    fits = column.itemsize > 1 or -128 <= item < 128
+    column[index] = item if fits else column[index] ^ np.int8(-128)
 
 
 def _set_field(field, name, item):

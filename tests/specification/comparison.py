@@ -9,9 +9,12 @@ from dataclasses import replace
 from functools import cache
 
 from roundledger.ledger.admission import Admission, judge_header
-from roundledger.ledger.audits.dealer import build_draw, compute_input_checksum
+from roundledger.ledger.audits.draw_inputs import (
+    build_draw,
+    compute_input_checksums,
+    hash_draw_inputs,
+)
 from roundledger.ledger.audits.duties import list_referee_audits
-from roundledger.ledger.audits.pool import hash_draw_inputs
 from roundledger.ledger.conditions import find_finality_blocker, find_open_blocker
 from roundledger.ledger.disputes import check_challenge
 from roundledger.ledger.duties import list_struck_checks
@@ -40,7 +43,7 @@ PHASES = {
 
 
 class Comparison:
-    def __init__(self, seed):
+    def __init__(self, seed, has_presumptions=False):
         self.is_full = seed % 5 == 4
         self.model = replace(
             build_walk_model(seed, "full" if self.is_full else "suffix"),
@@ -49,6 +52,7 @@ class Comparison:
             history_bound=4,
             backlog_bound=2 + seed % 3,
             sample_choices=(True,),
+            has_presumptions=has_presumptions,
         )
         self.generator = random.Random(seed)
         self.expected = specification.State()
@@ -66,6 +70,8 @@ class Comparison:
             last_round=self.model.round_count,
         )
         self.state = self.script.state
+        if has_presumptions:
+            self.script.apply(entries.ActivateRevision(2))
         self.script.apply(UpdateAuditors(online=indexes))
         self.convert_header = cache(self.convert_header)
         self.convert_weights = cache(self.convert_weights)
@@ -165,7 +171,7 @@ class Comparison:
         self.apply_draws(draws=(build_draw(state, contribution, DrawKind.FRESH, index),))
         self.script.pass_audit(audits[0], index)
         assert index in contribution.audits.auditor_indexes
-        checksum = compute_input_checksum(state, contribution)
+        [checksum] = compute_input_checksums(state.table, contribution.row_array).tolist()
         self.apply_draws(repeats=(RepeatDraw(key, needs_repeat, checksum),))
         return "record_pass", header, auditor, key in state.audits.pending
 
@@ -202,6 +208,12 @@ class Comparison:
             verdict = Verdict(signed, (), compute_result(signed.body.slot))
             self.script.append(entries.RecordVerdict(verdict, final_slot))
         return "record_verdict", header
+
+    def presume_fake(self, header):
+        signed, struck = self.convert_header(header), self.state.rounds[header.round_number].struck
+        keys = tuple(key for key, item in struck.items() if item.signed_header == signed)
+        self.script.apply(entries.PresumeFakes(entries.StruckSelection(contribution_ids=keys)))
+        return "presume_fake", header
 
     def finalize_round(self, number):
         if blocker := self.find_finality_blocker():

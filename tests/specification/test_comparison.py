@@ -36,9 +36,9 @@ DEVIATIONS = {
         "round_.round_number == round_number",
     ),
     "referee_never_repeats": (
-        "ledger.audits.eligibility:needs_referee",
-        "not audit.is_required",
-        "audit.reason == 'repeat'",
+        "ledger.audits.eligibility:list_referee_rows",
+        "rows[is_selected]",
+        "rows[is_selected & (table.contributions['pass_count'][rows] == 0)]",
     ),
     "refill_keeps_window": (
         "ledger.rounds:accept_headers",
@@ -64,8 +64,8 @@ DEVIATIONS = {
     ),
     "keep_substituted_slots": (
         "ledger.rollback:_strike_convicted",
-        "header.body.executor_index in convictions",
-        "False",
+        "round_.list_hosts_involving(convictions)",
+        "[index for index in round_.get_filled_hosts() if index in convictions]",
     ),
     "keep_seals": (
         "ledger.rollback:roll_back",
@@ -80,9 +80,9 @@ DEVIATIONS = {
         " and audit_hooks",
     ),
     "keep_convicted_passes": (
-        "ledger.audits.hooks:_void_passes",
-        "index not in state.convictions",
-        "True",
+        "ledger.audits.hooks:record_convictions",
+        "list_audited_rows()",
+        "list_audited_rows()[:0]",
     ),
     "equivocation_ignores_base": (
         "ledger.disputes:check_equivocation",
@@ -91,10 +91,11 @@ DEVIATIONS = {
     ),
     "varying_slot_never_taints": ("ledger.rollback:remove_varying_slot", ", varying)", ", ())"),
     "taint_all_later_rounds": (
-        "ledger.state:Contribution.fills_slot_at",
+        "ledger.table.views:Contribution.fills_slot_at",
         "return ",
         "return True or ",
     ),
+    "presumption_never_taints": ("ledger.presumptions:presume_fakes", "[], presumed", "[], []"),
     "final_fake_taints": ("ledger.disputes:_needs_advisory", "return (", "return False and ("),
 }
 # Where the search for a deviation starts, if none of the first ten seeds shows it.
@@ -112,6 +113,12 @@ def test_production_ledger_follows_the_specification():
         assert Comparison(seed).run() > 20
 
 
+def test_presumed_fakes_follow_the_specification():
+    comparisons = [Comparison(seed, has_presumptions=True) for seed in range(15)]
+    assert all(comparison.run() > 20 for comparison in comparisons)
+    assert sum(bool(comparison.expected.presumed) for comparison in comparisons) >= 5
+
+
 @pytest.mark.parametrize("name", DEVIATIONS)
 def test_deviation_planted_in_production_is_caught(monkeypatch, name):
     function_name, text, replacement = DEVIATIONS[name]
@@ -122,4 +129,4 @@ def test_deviation_planted_in_production_is_caught(monkeypatch, name):
     monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
     with pytest.raises(AssertionError):
         for seed in range(FIRST_SEEDS.get(name, 0), 1000):
-            Comparison(seed).run()
+            Comparison(seed, has_presumptions=name.startswith("presumption")).run()

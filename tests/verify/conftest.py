@@ -138,5 +138,6 @@ def export_copy(finished_run, tmp_path):
 def split_export(finished_run, tmp_path, monkeypatch):
     """An export whose ledger segments are short enough to have snapshots between them."""
     monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", 2000)
+    monkeypatch.setattr("roundledger.verify.snapshots.UPDATE_BYTES_DIVISOR", 32)
     finished_run.query_cluster(export_run, tmp_path / "split")
     return tmp_path / "split"

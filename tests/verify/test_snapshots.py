@@ -31,7 +31,7 @@ def forge_snapshot(root, edit_state):
 
 
 def add_credit(state):
-    state.participants[3].credited_round_count += 1
+    state.participants[3].audits.credited_round_count += 1
 
 
 def reverse_participants(state):

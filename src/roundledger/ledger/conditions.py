@@ -60,7 +60,8 @@ def find_seal_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocke
         and state.active_hosts - round_.host_indexes <= excused_hosts
     )
     if time_ms < round_.deadline_ms and not is_complete:
-        return Blocker("deadline", f"{name} takes updates for {round_.deadline_ms - time_ms} ms")
+        seconds = (round_.deadline_ms - time_ms) / 1000
+        return Blocker("deadline", f"{name} takes updates for {seconds:,.1f} s")
     delivered_count = count_delivered_slots(state, round_)
     if delivered_count < state.policy.min_contributions and not state.is_ending:
         return Blocker(
@@ -93,5 +94,7 @@ def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Bl
     if blocker := audit_hooks.find_audit_blocker(state, round_, is_window_open=remaining_ms > 0):
         return blocker
     if remaining_ms > 0:
-        return Blocker("window", f"round {number} can be challenged for {remaining_ms} ms")
+        return Blocker(
+            "window", f"round {number} can be challenged for {remaining_ms / 1000:,.1f} s"
+        )
     return None

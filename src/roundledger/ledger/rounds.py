@@ -4,9 +4,11 @@ A round that a rollback abandoned passes through the same functions again.
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.finalization import list_final_contributions, record_finalization
 from roundledger.ledger.bases import build_head_base, find_abandoned_base, list_retained_commits
 from roundledger.ledger.conditions import (
     find_finality_blocker,
@@ -16,17 +18,18 @@ from roundledger.ledger.conditions import (
 )
 from roundledger.ledger.lifecycle import RoundEvent, advance_phase
 from roundledger.ledger.state import (
-    Contribution,
     LedgerState,
     RejectedCommandError,
     Round,
 )
+from roundledger.ledger.table.layout import Location
+from roundledger.ledger.table.storage import join_digests, read_column
 from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.contributions import SignedHeader, hash_header
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import Appointment
 from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.identifiers import (
-    ContributionId,
     LogIndex,
     ParticipantIndex,
     RoundNumber,
@@ -55,8 +58,9 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     round_ = state.rounds[round_number]
     advance_phase(round_, RoundEvent.OPEN)
     if round_.base_digest != base.digest:
-        for host_index in list(round_.get_filled_hosts()):
-            audit_hooks.record_removal(state, round_, round_.remove_contribution(host_index))
+        if len(rows := round_.list_rows()):
+            round_.filled_slots.clear()
+            audit_hooks.record_removals(state, round_, rows)
         if state.rules.drops_appointments_with_base:
             round_.substitutions.clear()
     round_.base, round_.open_index = base, state.log_index
@@ -64,21 +68,35 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     round_.stripe_weights[base.digest] = base.stripe_weights
 
 
+def _add_rows(state: LedgerState, signed_headers: Sequence[SignedHeader]) -> None:
+    table, headers = state.table, [item.body for item in signed_headers]
+    added = table.add_contributions(list(map(encode, signed_headers)))
+    added["round_number"] = read_column(headers, "slot.round_number")
+    added["host"] = table.find_participants(map(attrgetter("slot.host_index"), headers))
+    added["executor"] = table.find_participants(map(attrgetter("executor_index"), headers))
+    added["header_digest"] = join_digests(hash_header(state.run_id, item) for item in headers)
+    added["accept_index"], added["location"] = state.log_index, Location.SLOT.value
+
+
 def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
-    for signed_header in headers:
+    admissible = [i for i in headers if judge_header(state, i.body) is Admission.ADMISSIBLE]
+    accepted: list[SignedHeader] = []
+    for signed_header in admissible:
         header = signed_header.body
-        if judge_header(state, header) is not Admission.ADMISSIBLE:
-            continue
         round_, host_index = state.rounds[header.slot.round_number], header.slot.host_index
-        contribution = Contribution(state.next_contribution_id, signed_header, state.log_index)
-        round_.add_contribution(contribution)
-        state.next_contribution_id = ContributionId(state.next_contribution_id + 1)
+        if host_index in round_.filled_slots:
+            continue
+        round_.filled_slots[host_index] = state.next_contribution_id
+        state.next_contribution_id += 1  # type: ignore[assignment]
         round_.host_indexes.add(host_index)
         if header.executor_index != host_index:
             round_.substitute_indexes.add(header.executor_index)
         # New work gets a full window.
         round_.window_start_ms = None
-        audit_hooks.record_acceptance(state, round_, contribution)
+        accepted.append(signed_header)
+    if accepted:
+        _add_rows(state, accepted)
+        audit_hooks.record_acceptances(state, accepted)
 
 
 def can_substitute(
@@ -143,12 +161,8 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     reject_if_blocked(find_finality_blocker(state, round_, state.time_ms))
 
     advance_phase(round_, RoundEvent.FINALIZE)
-    audit_hooks.record_finalization(state, round_)
-    contributions = audit_hooks.list_final_contributions(state, round_)
-    for final_contribution in contributions:
-        state.participants[final_contribution.host_index].credited_round_count += 1
-        state.lineage_reexecuted_count += final_contribution.is_reexecuted
-    state.lineage_contribution_count += len(contributions)
+    contributions = list_final_contributions(state, round_)
+    record_finalization(state, round_)
     base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
     if round_.loss_micronats is not None:

@@ -6,6 +6,8 @@ from typing import Any
 from msgspec import Raw, Struct, inspect, structs
 
 from roundledger.ledger.state import LedgerState, encode_state
+from roundledger.ledger.table.layout import describe_layout
+from roundledger.ledger.table.storage import EncodedTable
 from roundledger.protocol.digests import Digest, hash_bytes, hash_values
 from roundledger.protocol.encoding import encode
 
@@ -28,7 +30,8 @@ def compute_layout_digest() -> Digest:
 
     A state of another layout must be derived again: decoding it would fill in defaults.
     """
-    return hash_values("state-layout", STATE_REVISION, _list_names(inspect.type_info(LedgerState)))
+    names = _list_names(inspect.multi_type_info([LedgerState, EncodedTable]))
+    return hash_values("state-layout", STATE_REVISION, names, describe_layout())
 
 
 def _list_names(item: object) -> list[str]:

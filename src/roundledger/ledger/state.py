@@ -5,39 +5,35 @@ It holds the non-final rounds only, so its size does not depend on the length of
 """
 
 from bisect import bisect_right
-from collections.abc import Collection, Iterable, Iterator, KeysView
-from itertools import chain, takewhile
+from functools import partial
+from itertools import takewhile
+from operator import index
+from typing import Any
 
 import msgspec
 from msgspec import Struct, field
 
-from roundledger.ledger.audits.state import (
-    Audit,
-    AuditState,
-    ContributionAudits,
-    ParticipantAudits,
-    RoundAudits,
-    create_audit_state,
-)
+from roundledger.ledger.audits.state import AuditState, create_audit_state
 from roundledger.ledger.related_runs.state import RelatedRuns, create_related_runs
+from roundledger.ledger.round_state import Base, Round
+from roundledger.ledger.table.storage import EncodedTable, RoundRows, Table
+from roundledger.ledger.table.views import Audit, Contribution, ParticipantAudits
 from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
-from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.enrollment import InviteId
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import DecodingError, RoundledgerError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import (
     Advisory,
     ChainLink,
     CommittedRound,
     Conviction,
-    Finding,
     Rollback,
-    StruckContribution,
     Taint,
     Variation,
 )
@@ -56,6 +52,21 @@ from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, Exclusion, RemovedChunks
 
+__all__ = [
+    "Base",
+    "ChallengeLimitError",
+    "Contribution",
+    "Dispute",
+    "LedgerState",
+    "Participant",
+    "RejectedCommandError",
+    "Round",
+    "build_commit_checkpoint",
+    "create_state",
+    "decode_state",
+    "encode_state",
+]
+
 
 class RejectedCommandError(RoundledgerError):
     """A command's precondition does not hold. It is raised before anything changes."""
@@ -71,42 +82,15 @@ class Participant(Struct, array_like=True, gc=False):
     is_host: bool
     is_auditor: bool
     audits: ParticipantAudits
-    credited_round_count: int = 0
     # No earlier round holds its work or its passes.
     first_round: int = 1
     invite_id: InviteId | None = None
     # Its invite named its index, so a parent run may have had it.
     has_fixed_index: bool = True
 
-
-class Contribution(Struct, array_like=True, gc=False):
-    contribution_id: ContributionId
-    signed_header: SignedHeader
-    accept_index: LogIndex
-    audits: ContributionAudits = field(default_factory=ContributionAudits)
-    # Those that won by a fraud proof, which judges a challenger only up to one operation.
-    unconfirmed_challenges: tuple[Challenge, ...] = ()
-    # The log index at which a conviction or a variation took it out of its slot. Version 2 only.
-    strike_index: LogIndex | None = None
-    finding: Finding | None = None
-
     @property
-    def header(self) -> Header:
-        return self.signed_header.body
-
-    @property
-    def is_reexecuted(self) -> bool:
-        return self.audits.is_reexecuted
-
-    @property
-    def is_substituted(self) -> bool:
-        """An executor can fake one kind of work only, so a pass never covers the other kind."""
-        header = self.signed_header.body
-        return header.executor_index != header.slot.host_index
-
-    def fills_slot_at(self, log_index: LogIndex) -> bool:
-        """Not for a contribution that was abandoned with its base."""
-        return self.accept_index < log_index < (self.strike_index or log_index + 1)
+    def credited_round_count(self) -> int:
+        return self.audits.credited_round_count
 
 
 class Dispute(Struct):
@@ -127,162 +111,10 @@ class Dispute(Struct):
     def header(self) -> Header:
         return self.challenge.body.header.body
 
-    def holds_round(self, round_: "Round") -> bool:
+    def holds_round(self, round_: Round) -> bool:
         accused = self.header.executor_index
         takes_part = accused in round_.host_indexes or accused in round_.substitute_indexes
         return takes_part and round_.round_number <= self.last_held_round
-
-
-class Base(Struct):
-    """The weights on which the hosts of a round compute."""
-
-    # Of the round before, in the lineage or abandoned since. None: the initial checkpoint.
-    commit: CommittedRound | None
-    stripe_weights: tuple[Digest, ...]
-    digest: Digest
-    # The entry that set it.
-    log_index: LogIndex
-    # A disproved update influenced it, so the round's next opening replaces it.
-    is_tainted: bool = False
-
-
-class Round(Struct):
-    """A round that has opened and is not final. It outlives rollbacks."""
-
-    round_number: RoundNumber
-    audits: RoundAudits
-    base: Base
-    # Only `lifecycle.advance_phase` changes it.
-    phase: Phase = Phase.ABANDONED
-    open_index: LogIndex = LogIndex(0)
-    opened_ms: int = 0
-    deadline_ms: int = 0
-    # The per-stripe digests of every base on which it has opened, for audits that survive.
-    stripe_weights: dict[bytes, tuple[Digest, ...]] = field(default_factory=dict)
-
-    # Unconvicted hosts with a slot accepted in any epoch. From the first seal on: the roster.
-    host_indexes: set[ParticipantIndex] = field(default_factory=set)
-    has_roster: bool = False
-    # Those that left the roster for good: convicted, or with a varying slot.
-    removed_hosts: set[ParticipantIndex] = field(default_factory=set)
-    # Unconvicted substitutes with a header accepted in any epoch.
-    substitute_indexes: set[ParticipantIndex] = field(default_factory=set)
-    # By host index, then by substitute index: the time of the appointment.
-    substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
-    # By host index, in order of acceptance. Other modules use only the methods below.
-    contributions: dict[ParticipantIndex, Contribution] = field(default_factory=dict)
-    # By contribution id: those that left the lineage after a selection or a won challenge, and
-    # under revision 1 every substitute's.
-    abandoned: dict[ContributionId, Contribution] = field(default_factory=dict)
-    # By contribution id. The referee re-executes each before the round is final.
-    struck: dict[ContributionId, Contribution] = field(default_factory=dict)
-
-    seal_index: LogIndex | None = None
-    commit: CommittedRound | None = None
-    window_start_ms: int | None = None
-    loss_micronats: int | None = None
-
-    @property
-    def base_digest(self) -> Digest:
-        return self.base.digest
-
-    @property
-    def is_sealed(self) -> bool:
-        return self.seal_index is not None
-
-    @property
-    def contribution_count(self) -> int:
-        return len(self.contributions)
-
-    def has_contribution(self, host_index: ParticipantIndex) -> bool:
-        return host_index in self.contributions
-
-    def find_contribution(self, host_index: ParticipantIndex) -> Contribution | None:
-        return self.contributions.get(host_index)
-
-    def get_contribution(self, host_index: ParticipantIndex) -> Contribution:
-        return self.contributions[host_index]
-
-    def get_filled_hosts(self) -> KeysView[ParticipantIndex]:
-        return self.contributions.keys()
-
-    def iterate_contributions(self) -> Collection[Contribution]:
-        """Prefer a query of one field, which needs no object per contribution."""
-        return self.contributions.values()
-
-    def list_signed_headers(self) -> list[SignedHeader]:
-        return [item.signed_header for item in self.contributions.values()]
-
-    def list_update_digests(self) -> list[Digest]:
-        return [item.signed_header.body.update_digest for item in self.contributions.values()]
-
-    def list_ordered_contributions(self) -> list[Contribution]:
-        """In order of host index, like the round's contribution tree."""
-        return [self.contributions[index] for index in sorted(self.contributions)]
-
-    def list_ordered_headers(self) -> list[SignedHeader]:
-        return [item.signed_header for item in self.list_ordered_contributions()]
-
-    def list_hosts_involving(self, indexes: Collection[ParticipantIndex]) -> list[ParticipantIndex]:
-        """Return the hosts of the filled slots whose host or executor is one of `indexes`."""
-        return [
-            host_index
-            for host_index, item in self.contributions.items()
-            if host_index in indexes or item.header.executor_index in indexes
-        ]
-
-    def add_contribution(self, contribution: Contribution) -> None:
-        self.contributions[contribution.signed_header.body.slot.host_index] = contribution
-
-    def remove_contribution(self, host_index: ParticipantIndex) -> Contribution:
-        return self.contributions.pop(host_index)
-
-    def predict_acceptance(self, signed_headers: Iterable[SignedHeader]) -> "Round":
-        """Return a copy in which these admissible headers fill their slots, without audits."""
-        filled = {
-            item.body.slot.host_index: Contribution(ContributionId(0), item, LogIndex(0))
-            for item in signed_headers
-            if item.body.slot.round_number == self.round_number
-        }
-        if not filled:
-            return self
-        return msgspec.structs.replace(
-            self,
-            contributions=self.contributions | filled,
-            host_indexes=self.host_indexes.union(filled),
-        )
-
-    def list_unfilled_hosts(self) -> list[ParticipantIndex]:
-        return sorted(self.host_indexes - self.contributions.keys())
-
-    def list_substituted_contributions(self) -> list[Contribution]:
-        filled = filter(None, map(self.contributions.get, self.substitutions))
-        return [contribution for contribution in filled if contribution.is_substituted]
-
-    def list_records(self, host_index: ParticipantIndex) -> list[Contribution]:
-        """Return the host's contributions that the state holds: current, abandoned or struck."""
-        records = (self.contributions.get(host_index), *(self.abandoned | self.struck).values())
-        return [item for item in records if item and item.header.slot.host_index == host_index]
-
-    def select_influential(self, records: Iterable[Contribution]) -> list[Contribution]:
-        """Return those of `records` on which a later base can rest: not the abandoned ones."""
-        return [
-            item
-            for item in records
-            if item.strike_index or item is self.contributions.get(item.header.slot.host_index)
-        ]
-
-    def list_struck_contributions(self) -> tuple[StruckContribution, ...]:
-        return tuple(
-            StruckContribution(
-                item.signed_header, item.accept_index, item.strike_index, item.finding
-            )
-            for item in self.struck.values()
-            if item.strike_index
-        )
-
-    def iterate_all_contributions(self) -> Iterator[Contribution]:
-        return chain(self.contributions.values(), self.abandoned.values())
 
 
 class LedgerState(Struct):
@@ -343,6 +175,9 @@ class LedgerState(Struct):
     final_commit: CommittedRound | None = None
     lineage_contribution_count: int = 0
     lineage_reexecuted_count: int = 0
+    # The final rounds with a contribution, and the local steps of all their contributions.
+    final_step_count: int = 0
+    lineage_local_step_count: int = 0
     # The latest committed round of the current lineage.
     head_round: RoundNumber = RoundNumber(0)
     # By round number, in ascending order.
@@ -353,6 +188,10 @@ class LedgerState(Struct):
     disputes: list[Dispute] = field(default_factory=list)
     # See `suspicions`.
     suspicions: list[EquivocationProof] = field(default_factory=list)
+
+    @property
+    def table(self) -> Table:
+        return self.audits.table
 
     @property
     def rules(self) -> Rules:
@@ -452,12 +291,10 @@ class LedgerState(Struct):
         """Return the contribution that fills a slot of a non-final round with `header`."""
         round_ = self.rounds.get(header.slot.round_number)
         contribution = round_.find_contribution(header.slot.host_index) if round_ else None
-        return contribution if contribution and contribution.header == header else None
+        return contribution if contribution and contribution.has_header(header) else None
 
     def get_audited_contribution(self, audit: Audit) -> Contribution:
-        round_ = self.rounds[audit.round_number]
-        abandoned = round_.abandoned.get(audit.contribution_id)
-        return abandoned or round_.get_contribution(audit.signed_header.body.slot.host_index)
+        return Contribution(audit.rows, audit.contribution_id)
 
     def get_stripe_weights(self, header: Header) -> tuple[Digest, ...]:
         """Return the per-stripe digests of the base of a header accepted in a non-final round."""
@@ -486,10 +323,40 @@ def create_state(run: Run) -> LedgerState:
     )
 
 
+def _encode_view(value: object) -> object:
+    match value:
+        case ParticipantAudits():
+            return value.row
+        case Contribution():
+            return value.round_number, value.contribution_id
+        case RoundRows():
+            return value.round_number
+        case Table():
+            return value.export_contents()
+    raise NotImplementedError(f"the state cannot hold a {type(value).__name__}")
+
+
+def _decode_view(table: Table, view_type: type, value: Any) -> object:
+    if view_type is ParticipantAudits:
+        return ParticipantAudits(table, index(value))
+    if view_type is Contribution:
+        round_number, contribution_id = msgspec.convert(value, tuple[RoundNumber, ContributionId])
+        return Contribution(table.get_round_rows(round_number), contribution_id)
+    if view_type is RoundRows:
+        return table.get_round_rows(RoundNumber(index(value)))
+    table.import_contents(msgspec.convert(value, EncodedTable))
+    return table
+
+
 def encode_state(state: LedgerState) -> bytes:
     # The canonical encoder sorts keys, but the insertion order of dictionaries is state.
-    return msgspec.msgpack.encode(state)
+    return msgspec.msgpack.encode(state, enc_hook=_encode_view)
 
 
 def decode_state(data: Buffer) -> LedgerState:
-    return decode(data, LedgerState)
+    try:
+        return msgspec.msgpack.decode(
+            data, type=LedgerState, dec_hook=partial(_decode_view, Table())
+        )
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise DecodingError(f"malformed LedgerState: {error}") from error

@@ -31,6 +31,9 @@ def record_variation(state: LedgerState, slot: Slot) -> None:
     state.disputes, state.suspicions = disputes, suspicions
     state.variations.append(Variation(state.log_index, slot))
     discard_settled_audits(state)
+    for contribution in round_.list_records(slot.host_index) if round_ else ():
+        if contribution.finding is Finding.VARYING and contribution.header.slot == slot:
+            state.table.columns["is_disputed"][contribution.row] = False
     for contribution in records:
         contribution.finding, contribution.unconfirmed_challenges = Finding.VARYING, ()
         audit_hooks.record_dispute_change(state, contribution)

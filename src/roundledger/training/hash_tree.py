@@ -70,7 +70,7 @@ def _mix_words(
 
 
 @jit
-def _compress_block(state: Words, block: Words, counter: int, byte_count: int, flags: int) -> None:
+def compress_block(state: Words, block: Words, counter: int, byte_count: int, flags: int) -> None:
     """Replace the chaining value `state`."""
     a, b, c, d = state[0], state[1], state[2], state[3]
     e, f, g, h = state[4], state[5], state[6], state[7]
@@ -94,7 +94,7 @@ def _compress_block(state: Words, block: Words, counter: int, byte_count: int, f
 @jit
 def _hash_children(children: Words, is_root: bool) -> Words:
     state = INITIAL_WORDS.copy()
-    _compress_block(state, children, 0, _BLOCK_BYTES, PARENT | ROOT * is_root)
+    compress_block(state, children, 0, _BLOCK_BYTES, PARENT | ROOT * is_root)
     return state
 
 
@@ -112,7 +112,7 @@ def _hash_subtree(words: Words, byte_count: int, first_leaf: int, is_root: bool)
             if start + _BLOCK_BYTES >= stop:
                 flags |= CHUNK_END | ROOT * (is_root and node_count == 1)
             block_bytes = min(_BLOCK_BYTES, stop - start)
-            _compress_block(state, words[start // 4 :], first_leaf + leaf, block_bytes, flags)
+            compress_block(state, words[start // 4 :], first_leaf + leaf, block_bytes, flags)
     while node_count > 1:
         for index in range(0, node_count, 2):
             node = nodes[8 * index : 8 * index + 8]

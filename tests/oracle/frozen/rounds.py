@@ -5,6 +5,7 @@ A round that a rollback abandoned passes through the same functions again.
 
 from collections.abc import Sequence
 
+from roundledger.protocol.amendments import LOCAL_STEPS, select_training
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment
@@ -136,6 +137,14 @@ def commit_round(
         round_.window_start_ms = state.time_ms
 
 
+def _get_local_steps(state: LedgerState, round_: Round) -> int:
+    training = select_training(state.training_amendments, round_.round_number)
+    amended = [item.change.local_steps for item in training if item.change.local_steps]
+    setting = state.manifest.recipe.program.settings.get(LOCAL_STEPS, 1)
+    # A plug-in can give its setting of that name another type.
+    return amended[-1] if amended else setting if isinstance(setting, int) else 1
+
+
 def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     round_ = state.get_sealed_round(seal_index)
     if round_.commit is None:
@@ -150,8 +159,16 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     )
     for final_contribution in contributions:
         state.participants[final_contribution.host_index].credited_round_count += 1
+        step_count = _get_local_steps(state, round_)
+        state.participants[
+            final_contribution.executor_index
+        ].audits.executed_step_count += step_count
+        for index in final_contribution.auditor_indexes:
+            state.participants[index].audits.audited_step_count += step_count
         state.lineage_reexecuted_count += final_contribution.is_reexecuted
     state.lineage_contribution_count += len(contributions)
+    state.final_step_count += bool(contributions)
+    state.lineage_local_step_count += len(contributions) * _get_local_steps(state, round_)
     base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
     if round_.loss_micronats is not None:

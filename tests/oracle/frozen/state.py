@@ -344,6 +344,9 @@ class LedgerState(Struct):
     final_commit: CommittedRound | None = None
     lineage_contribution_count: int = 0
     lineage_reexecuted_count: int = 0
+    # The final rounds with a contribution, and the local steps of all their contributions.
+    final_step_count: int = 0
+    lineage_local_step_count: int = 0
     # The latest committed round of the current lineage.
     head_round: RoundNumber = RoundNumber(0)
     # By round number, in ascending order.

@@ -2,7 +2,15 @@
 
 from collections.abc import Sequence
 
-from roundledger.ledger.audits import draws, final_audits, passes, probation, rechecks, renewals
+from roundledger.ledger.audits import (
+    draws,
+    final_audits,
+    passes,
+    probation,
+    rechecks,
+    renewals,
+    timeouts,
+)
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.audits.pool import invalidate_draws
 from roundledger.ledger.audits.version1 import assignment, selection
@@ -82,7 +90,7 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
         case DrawAudits() if draws_at_acceptance:
             draws.apply_draws(state, command)
         case UpdateAuditors() if draws_at_acceptance:
-            draws.update_auditors(state, command)
+            timeouts.update_auditors(state, command)
         case RequestRechecks() if draws_at_acceptance:
             rechecks.request_rechecks(state, command)
         case entries.AssignAudits() if not draws_at_acceptance:

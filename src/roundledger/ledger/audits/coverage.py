@@ -1,15 +1,27 @@
 """The coverage rules, which make every executor subject to an audit in a sampled run."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+
+import numpy as np
 
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.table.compilation import kernel, rule
+from roundledger.ledger.table.layout import (
+    MISSING,
+    Arrays,
+    FindingCode,
+    Integers,
+    Mask,
+    ReasonCode,
+    Records,
+    RowSet,
+)
+from roundledger.ledger.table.operations import get_round
+from roundledger.ledger.table.storage import Table
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
-    ContributionId,
     ParticipantIndex,
     RoundNumber,
 )
@@ -39,59 +51,72 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
     )
 
 
-def extend_coverage(state: LedgerState, contribution: Contribution) -> None:
-    extend_coverages(state, (contribution,))
+@rule
+def extend_coverage(table: Arrays, row: int, is_final: bool) -> None:
+    contribution = table.contributions[row]
+    if not (contribution.pass_count or contribution.is_passed_by_referee):
+        return
+    # No pass of a struck contribution stands, but a varying slot counts as checked.
+    if contribution.strike_index and contribution.finding != FindingCode.VARYING:
+        return
+    executor = table.participants[contribution.executor]
+    kind, accept_index = int(contribution.executor != contribution.host), contribution.accept_index
+    if is_final:
+        executor.final_covered_indexes[kind] = max(
+            executor.final_covered_indexes[kind], accept_index
+        )
+    else:
+        executor.covered_indexes[kind] = max(executor.covered_indexes[kind], accept_index)
 
 
-def extend_coverages(
-    state: LedgerState, contributions: Iterable[Contribution], is_final: bool = False
-) -> None:
-    """It runs over whole rounds, so the properties of `Contribution` are inlined."""
-    participants = state.participants
-    for item in contributions:
-        if not (item.audits.auditor_indexes or item.audits.is_passed_by_referee):
-            continue
-        # No pass of a struck contribution stands, but a varying slot counts as checked.
-        if item.strike_index and item.finding is not Finding.VARYING:
-            continue
-        header = item.signed_header.body
-        executor = participants[header.executor_index].audits
-        indexes = executor.final_covered_indexes if is_final else executor.covered_indexes
-        is_substituted = header.executor_index != header.slot.host_index
-        if indexes[is_substituted] < item.accept_index:
-            indexes[is_substituted] = item.accept_index
+@kernel
+def extend_coverages(table: Arrays, rows: Integers, is_final: bool) -> None:
+    for row in rows:
+        extend_coverage(table, row, is_final)
 
 
-def is_predictable(
-    state: LedgerState, contribution: Contribution, reason: AuditReason | None
-) -> bool:
+@kernel
+def is_predictable(table: Arrays, row: int, reason: int) -> bool:
     """Return whether the audit may go to an auditor for its free capacity, as a colluder has.
 
     A host that could collude would simply not fake a predictable target. A substitute can have many
     slots in a round, and one colluder must not attract the audits of them all.
     """
-    coverage = state.rounds[contribution.header.slot.round_number].audits.policy.coverage
-    is_latest = reason is AuditReason.COVERAGE and coverage is Coverage.LATEST
-    return is_latest and not contribution.is_substituted
+    contribution = table.contributions[row]
+    is_latest = reason == ReasonCode.COVERAGE and get_round(table, row).covers_own_slots
+    return bool(is_latest and contribution.executor == contribution.host)
 
 
-def iterate_coverable(round_: Round) -> Iterator[Contribution]:
-    """Yield each contribution that needs a pass of its executor's later work of the same kind.
+def select_reexecuted(contributions: Records) -> Mask:
+    return np.asarray((contributions["pass_count"] != 0) | contributions["is_passed_by_referee"])
+
+
+def get_coverage_keys(contributions: Records) -> tuple[Records, Records]:
+    """Return indexes into `covered_indexes`. A pass covers the earlier work with the same key."""
+    executors = contributions["executor"]
+    return executors, (executors != contributions["host"]).view(np.int8)
+
+
+def list_coverable(round_: Round) -> Integers:
+    """Return the rows that need a pass of their executor's later work of the same kind.
 
     Substituted slots need one under every coverage rule. See journal/substitute-coverage.md.
     """
-    covers_own = round_.audits.policy.coverage is Coverage.LATEST
-    items = (
-        round_.iterate_contributions() if covers_own else round_.list_substituted_contributions()
-    )
-    return (item for item in items if not item.is_reexecuted)
+    if round_.audits.policy.coverage is Coverage.LATEST:
+        rows = round_.list_rows()
+    else:
+        rows = np.array([item.row for item in round_.list_substituted_contributions()], np.int64)
+    return rows[~select_reexecuted(round_.table.contributions.take(rows))]
 
 
-def iterate_uncovered(state: LedgerState, round_: Round) -> Iterator[Contribution]:
-    for contribution in iterate_coverable(round_):
-        executor = state.participants[contribution.signed_header.body.executor_index].audits
-        if executor.covered_indexes[contribution.is_substituted] <= contribution.accept_index:
-            yield contribution
+def select_uncovered(table: Table, rows: Integers, covered_indexes: Integers) -> Integers:
+    items = table.contributions.take(rows)
+    return rows[covered_indexes[get_coverage_keys(items)] <= items["accept_index"]]
+
+
+def list_uncovered(state: LedgerState, round_: Round) -> Integers:
+    covered_indexes = state.table.participants["covered_indexes"]
+    return select_uncovered(state.table, list_coverable(round_), covered_indexes)
 
 
 def list_unaudited_surplus(round_: Round) -> list[Contribution]:
@@ -100,26 +125,23 @@ def list_unaudited_surplus(round_: Round) -> list[Contribution]:
     No other pass covers these, so a key has at most one unaudited substituted slot in a round.
     """
     substituted = round_.list_substituted_contributions()
-    slot_counts = Counter(item.header.executor_index for item in substituted)
+    slot_counts = Counter(item.executor_index for item in substituted)
     return [
         item
         for item in substituted
-        if slot_counts[item.header.executor_index] > 1 and not item.is_reexecuted
+        if slot_counts[item.executor_index] > 1 and not item.is_reexecuted
     ]
 
 
 def is_covered(state: LedgerState, round_: Round) -> bool:
-    if any(iterate_uncovered(state, round_)) or list_unaudited_surplus(round_):
+    if len(list_uncovered(state, round_)) or list_unaudited_surplus(round_):
         return False
     if round_.audits.policy.coverage is not Coverage.BLOCK or is_fully_audited(state, round_):
         return True
-
-    def is_block_audited(audit_id: ContributionId | None) -> bool:
-        audit = None if audit_id is None else state.audits.find_audit(audit_id)
-        return audit_id is not None and not (audit and audit.is_required)
-
-    own_work = (item for item in round_.iterate_contributions() if not item.is_substituted)
-    return all(is_block_audited(item.audits.block_audit_id) for item in own_work)
+    table, items = state.table, state.table.contributions.take(round_.list_rows())
+    audit_ids = items["block_audit_id"][items["executor"] == items["host"]]
+    required_ids = table.list_members(RowSet.REQUIRED) + table.first_id
+    return not ((audit_ids == MISSING) | np.isin(audit_ids, required_ids)).any()
 
 
 def draw_number(
@@ -132,11 +154,11 @@ def draw_number(
     return int.from_bytes(hash_values(purpose, state.run_id, seed, round_number, index)[:8])
 
 
-def _iterate_undrawn(round_: Round) -> Iterator[Contribution]:
+def _list_undrawn_hosts(round_: Round) -> Records:
     """A block has no substituted slots, which a host could compute honestly to dilute its draw."""
-    for contribution in round_.iterate_contributions():
-        if contribution.audits.block_audit_id is None and not contribution.is_substituted:
-            yield contribution
+    items = round_.table.contributions.take(round_.list_rows())
+    is_undrawn = (items["block_audit_id"] == MISSING) & (items["executor"] == items["host"])
+    return np.compress(is_undrawn, items["host"])
 
 
 def list_undrawn_rounds(state: LedgerState) -> list[Round]:
@@ -147,7 +169,7 @@ def list_undrawn_rounds(state: LedgerState) -> list[Round]:
         if round_.is_sealed
         and round_.audits.policy.coverage is Coverage.BLOCK
         and not is_fully_audited(state, round_)
-        and any(_iterate_undrawn(round_))
+        and len(_list_undrawn_hosts(round_))
     ]
 
 
@@ -163,7 +185,7 @@ def draw_blocks(state: LedgerState, seed: Digest) -> None:
     # undrawn round is due, so any due round must end its hosts' blocks.
     due_hosts = set()
     for round_ in rounds:
-        host_indexes = sorted(item.header.slot.host_index for item in _iterate_undrawn(round_))
+        host_indexes = sorted(state.table.list_indexes(_list_undrawn_hosts(round_)))
         for host_index in host_indexes:
             blocks[host_index].append(round_)
         if is_coverage_due(state, round_, state.time_ms):

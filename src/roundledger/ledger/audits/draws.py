@@ -1,200 +1,245 @@
-"""Applies the logged results of the draws of a version 2 ledger, and its timeouts and reveals."""
+"""Applies the logged results of the draws of a version 2 ledger."""
 
-from roundledger.ledger.audits import pool as auditor_pool
+from collections.abc import Sequence
+from itertools import chain
+from operator import attrgetter
+
+import numpy as np
+
 from roundledger.ledger.audits.coverage import draw_blocks, is_predictable
-from roundledger.ledger.audits.dealer import compute_input_checksum
+from roundledger.ledger.audits.draw_inputs import check_draw_inputs, compute_input_checksum
 from roundledger.ledger.audits.eligibility import is_candidate, may_audit
-from roundledger.ledger.audits.lifecycle import (
-    PHASE_RULES,
-    is_fully_audited,
-    refresh_audit,
-    select_contribution,
-    withdraw_assignment,
+from roundledger.ledger.audits.lifecycle import KEEPS_KIND, refresh_audit, select_rows
+from roundledger.ledger.audits.pool import is_pool_depleted, is_pool_short
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.compilation import kernel, rule
+from roundledger.ledger.table.layout import (
+    MISSING,
+    Arrays,
+    Integers,
+    KindCode,
+    Location,
+    ReasonCode,
+    Repeat,
+    RowSet,
+    Status,
 )
-from roundledger.ledger.audits.state import Audit, AuditAssignment, AuditPhase
-from roundledger.ledger.state import Contribution, LedgerState, RejectedCommandError, Round
-from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.draws import (
-    UNCOUNTED_KINDS,
-    AuditTimeout,
-    Draw,
-    DrawAudits,
-    DrawKind,
-    RepeatDraw,
-    Target,
-    UpdateAuditors,
+from roundledger.ledger.table.operations import (
+    add_assignment,
+    enqueue_audit,
+    find_assignment,
+    get_round,
+    is_member,
+    set_membership,
+    set_memberships,
 )
-from roundledger.protocol.identifiers import ParticipantIndex
-
-# The first timeout of an audit without a pass draws this many replacements. Two passes end it.
-FIRST_REPLACEMENT_COUNT = 3
-
-
-def find_target(state: LedgerState, target: Target) -> Contribution | None:
-    """Return None if a rollback or a finalization dropped it after the leader had chosen it."""
-    if (round_ := state.rounds.get(target.round_number)) is None:
-        return None
-    contribution = round_.find_contribution(target.host_index)
-    if contribution and contribution.contribution_id == target.contribution_id:
-        return contribution
-    return round_.abandoned.get(target.contribution_id)
+from roundledger.ledger.table.storage import Table, read_column
+from roundledger.ledger.table.views import KIND_CODES, REASON_CODES
+from roundledger.protocol.draws import Draw, DrawAudits, RepeatDraw, Selection, Target
 
 
-def find_draw_target(state: LedgerState, draw: Draw | RepeatDraw) -> Contribution | None:
-    """Return None if the leader drew from other facts: stale ones, or damaged ones."""
-    if isinstance(draw, Draw):
-        target = find_target(state, draw)
-    else:
-        audit = state.audits.undrawn_repeats.get(draw.contribution_id)
-        target = state.get_audited_contribution(audit) if audit else None
-    return (
-        target if target and compute_input_checksum(state, target) == draw.input_checksum else None
+@kernel
+def start_audits(table: Arrays, rows: Integers, time_ms: int) -> None:
+    """Call with contributions that have just filled their slots."""
+    for row in rows:
+        contribution = table.contributions[row]
+        executor = table.participants[contribution.executor]
+        if executor.probation_count or executor.is_on_probation:
+            executor.probation_count = max(0, executor.probation_count - 1)
+            contribution.repeat = Repeat.YES.value
+        if contribution.repeat == Repeat.YES or get_round(table, row).is_fully_audited:
+            contribution.reason = ReasonCode.SAMPLE.value
+            refresh_audit(table, row, time_ms)
+        else:
+            set_membership(table, RowSet.UNDRAWN_SAMPLE, row, True)
+
+
+def needs_seal_sample(round_: Round) -> bool:
+    audits = round_.audits
+    return round_.is_sealed and not (
+        audits.is_sample_drawn or audits.count_members(RowSet.UNDRAWN_SAMPLE)
     )
-
-
-def check_draw_inputs(state: LedgerState, command: DrawAudits) -> None:
-    if command.pool_version != (version := state.audits.pool.version):
-        raise RejectedCommandError(
-            f"pool_version={command.pool_version} is not the current {version}"
-        )
-    if command.input_digest != auditor_pool.hash_draw_inputs(state):
-        raise RejectedCommandError("input_digest does not match the state")
-
-
-def start_audit(state: LedgerState, round_: Round, contribution: Contribution) -> None:
-    header, header_counts = contribution.signed_header.body, round_.audits.header_counts
-    host_index, executor = header.slot.host_index, state.participants[header.executor_index].audits
-    contribution.audits.header_count = header_counts.get(host_index, 0)
-    header_counts[host_index] = contribution.audits.header_count + 1
-    if executor.probation_count or state.audits.is_on_probation(header.executor_index):
-        executor.probation_count = max(0, executor.probation_count - 1)
-        contribution.audits.needs_repeat = True
-    if contribution.audits.needs_repeat or is_fully_audited(state, round_):
-        select_contribution(state, round_, host_index, AuditReason.SAMPLE)
-    else:
-        round_.audits.undrawn_hosts[host_index] = None
 
 
 def refresh_sample(round_: Round) -> None:
     if needs_seal_sample(round_):
-        reasons = (item.audits.reason for item in round_.iterate_contributions())
-        round_.audits.is_sample_drawn = (
-            AuditReason.SAMPLE in reasons or not round_.contribution_count
-        )
+        reasons = round_.table.contributions["reason"][round_.list_rows()]
+        round_.audits.is_sample_drawn = ReasonCode.SAMPLE.value in reasons or not len(reasons)
 
 
-def needs_seal_sample(round_: Round) -> bool:
-    return round_.is_sealed and not (round_.audits.is_sample_drawn or round_.audits.undrawn_hosts)
+@kernel
+def _reject_other_targets(
+    table: Arrays, rows: Integers, round_numbers: Integers, hosts: Integers
+) -> None:
+    for offset, row in enumerate(rows):
+        if row != MISSING:
+            item = table.contributions[row]
+            is_held = item.location == Location.ABANDONED or (
+                item.location == Location.SLOT and item.host == hosts[offset]
+            )
+            if not is_held or item.round_number != round_numbers[offset]:
+                rows[offset] = MISSING
 
 
-def can_assign(
-    state: LedgerState, contribution: Contribution, kind: DrawKind, auditor_index: ParticipantIndex
-) -> bool:
-    key, facts = contribution.contribution_id, contribution.audits
-    if kind not in UNCOUNTED_KINDS:
+def find_target_rows(table: Table, targets: Sequence[Target]) -> Integers:
+    """Return `MISSING` for one that a rollback or a finalization has dropped since its choice."""
+    rows = table.find_rows(read_column(targets, "contribution_id"))
+    hosts = table.find_participants(map(attrgetter("host_index"), targets))
+    _reject_other_targets(table.arrays, rows, read_column(targets, "round_number"), hosts)
+    return rows
+
+
+@kernel
+def can_balance(table: Arrays, row: int, reason: int) -> bool:
+    return not table.contributions[row].attempt and is_predictable(table, row, reason)
+
+
+@kernel
+def can_assign(table: Arrays, row: int, kind: int, auditor: int, is_depleted: bool) -> bool:
+    contribution = table.contributions[row]
+    if auditor == MISSING:
+        return False
+    if kind < KindCode.DUPLICATE:
         return (
-            key in state.audits.unassigned_ids
-            and is_candidate(state, contribution, auditor_index)
-            and not auditor_pool.is_pool_depleted(state.audits.pool)
-            and (kind is not DrawKind.BALANCED or can_balance(state, contribution, facts.reason))
+            is_member(table, RowSet.UNASSIGNED, row)
+            and is_candidate(table, row, auditor)
+            and not is_depleted
+            and (kind != KindCode.BALANCED or can_balance(table, row, contribution.reason))
         )
-    return (
-        kind in PHASE_RULES[facts.phase].kept_kinds
-        and auditor_index in state.audits.pool.online
-        and key not in state.audits.get_queue(auditor_index)
-        and auditor_index not in facts.uncounted_indexes
-        and may_audit(state, contribution, auditor_index)
+    return bool(
+        KEEPS_KIND[contribution.phase, kind]
+        and table.participants[auditor].is_online
+        and find_assignment(table, row, auditor, Status.ASSIGNED) == MISSING
+        and find_assignment(table, row, auditor, Status.UNCOUNTED) == MISSING
+        and may_audit(table, row, auditor)
     )
 
 
-def can_balance(state: LedgerState, contribution: Contribution, reason: AuditReason | None) -> bool:
-    return not contribution.audits.attempt and is_predictable(state, contribution, reason)
+@rule
+def _assign_auditor(
+    table: Arrays, row: int, kind: int, auditor: int, is_short: bool, time_ms: int
+) -> None:
+    """A counted draw takes the place of its auditor's duplicate or spare."""
+    position = find_assignment(table, row, auditor, Status.ASSIGNED)
+    if position == MISSING:
+        assignment = add_assignment(table, row, auditor, Status.ASSIGNED)
+        enqueue_audit(table, auditor, row)
+    else:
+        assignment = table.assignments[position]
+    assignment.kind, assignment.time_ms, assignment.is_expired = kind, time_ms, False
+    assignment.forces_repeat = kind == KindCode.REPLACEMENT or is_short
+    if kind < KindCode.BALANCED and is_member(table, RowSet.REQUIRED, row):
+        table.participants[auditor].drawn_count += 1
 
 
-def _apply_draw(state: LedgerState, draw: Draw) -> None:
-    audits, key = state.audits, draw.contribution_id
-    if (contribution := find_draw_target(state, draw)) is None:
-        return
-    indexes = [i for i in draw.auditor_indexes if can_assign(state, contribution, draw.kind, i)]
-    if not indexes:
-        return
-    if not audits.has_audit(key):
-        audits.add_audit(Audit(key, contribution.signed_header, AuditReason.BEST_EFFORT))
-    audit, dealt_counts = audits.get_audit(key), audits.pool.dealt_counts
-    forces_repeat = draw.kind is DrawKind.REPLACEMENT or auditor_pool.is_pool_short(audits.pool)
-    for index in indexes:
-        audit.assignments[index] = AuditAssignment(draw.kind, state.time_ms, forces_repeat)
-        audits.enqueue_audit(index, key)
-    if draw.kind not in UNCOUNTED_KINDS:
-        contribution.audits.attempt += 1
-        audit.replacement_count = 0
-        del audits.unassigned_ids[key]
-        for index in indexes if audit.is_required and draw.kind is not DrawKind.BALANCED else ():
-            dealt_counts[index] = dealt_counts.get(index, 0) + 1
+@kernel
+def _assign_auditors(
+    table: Arrays,
+    rows: Integers,
+    checksums: Integers,
+    kinds: Integers,
+    auditor_counts: Integers,
+    all_auditors: Integers,
+    is_depleted: bool,
+    is_short: bool,
+    time_ms: int,
+) -> None:
+    stop = 0
+    for offset, row in enumerate(rows):
+        start, stop, kind = stop, stop + auditor_counts[offset], kinds[offset]
+        if row == MISSING or compute_input_checksum(table, row) != checksums[offset]:
+            continue
+        contribution, auditors, is_assigned = (
+            table.contributions[row],
+            all_auditors[start:stop],
+            False,
+        )
+        # Each auditor is judged by the facts from before the draw.
+        for rank, auditor in enumerate(auditors):
+            if not can_assign(table, row, kind, auditor, is_depleted):
+                auditors[rank] = MISSING
+        for auditor in auditors:
+            if auditor != MISSING:
+                _assign_auditor(table, row, kind, auditor, is_short, time_ms)
+                is_assigned = True
+        if is_assigned and kind < KindCode.DUPLICATE:
+            contribution.attempt += 1
+            contribution.replacement_count = 0
+            set_membership(table, RowSet.UNASSIGNED, row, False)
+        elif is_assigned:
+            set_membership(table, RowSet.PENDING, row, is_assigned)
+
+
+def _apply_auditor_draws(state: LedgerState, draws: Sequence[Draw]) -> None:
+    table, pool, indexes = state.table, state.audits.pool, [i.auditor_indexes for i in draws]
+    auditors = table.find_participants(chain.from_iterable(indexes))
+    table.reserve_assignments(len(auditors))
+    _assign_auditors(
+        table.arrays,
+        find_target_rows(table, draws),
+        read_column(draws, "input_checksum"),
+        np.array([KIND_CODES[draw.kind] for draw in draws]),
+        np.fromiter(map(len, indexes), np.int64),
+        auditors,
+        is_pool_depleted(pool),
+        is_pool_short(pool),
+        state.time_ms,
+    )
+
+
+@kernel
+def _decide_repeats(
+    table: Arrays, rows: Integers, checksums: Integers, is_repeated: Integers, time_ms: int
+) -> None:
+    for offset, row in enumerate(rows):
+        if (
+            row != MISSING
+            and is_member(table, RowSet.UNDRAWN_REPEAT, row)
+            and compute_input_checksum(table, row) == checksums[offset]
+        ):
+            table.contributions[row].repeat = (
+                Repeat.YES if is_repeated[offset] else Repeat.NO
+            ).value
+            refresh_audit(table, row, time_ms)
+
+
+def _apply_repeat_draws(state: LedgerState, repeats: Sequence[RepeatDraw]) -> None:
+    rows = state.table.find_rows(read_column(repeats, "contribution_id"))
+    results = read_column(repeats, "input_checksum"), read_column(repeats, "is_repeated")
+    _decide_repeats(state.table.arrays, rows, *results, state.time_ms)
+
+
+def list_decided_rows(table: Table, command: DrawAudits) -> Integers:
+    """Return the contributions whose sample draw `command` decides."""
+    rows = table.list_members(RowSet.UNDRAWN_SAMPLE)
+    return rows[rows < command.next_undrawn_id - table.first_id]
+
+
+def _apply_selections(state: LedgerState, selections: Sequence[Selection]) -> None:
+    table = state.table
+    rows = find_target_rows(table, selections)
+    reasons = np.array([REASON_CODES[item.reason] for item in selections])
+    is_filled = rows != MISSING
+    is_filled[is_filled] = table.contributions["location"][rows[is_filled]] == Location.SLOT.value
+    select_rows(table.arrays, rows[is_filled], reasons[is_filled], state.time_ms)
 
 
 def apply_draws(state: LedgerState, command: DrawAudits) -> None:
-    audits = state.audits
+    table = state.table
     check_draw_inputs(state, command)
-    for round_ in state.rounds.values():
-        for host_index in list(round_.audits.undrawn_hosts):
-            undrawn = round_.get_contribution(host_index)
-            if undrawn.contribution_id < command.next_undrawn_id:
-                del round_.audits.undrawn_hosts[host_index]
-                if undrawn.audits.reason is None:
-                    round_.audits.unselected_hosts[host_index] = None
-    for selection in command.selections:
-        if contribution := find_target(state, selection):
-            round_ = state.rounds[selection.round_number]
-            if round_.find_contribution(selection.host_index) is contribution:
-                select_contribution(state, round_, selection.host_index, selection.reason)
+    if command.next_undrawn_id:
+        rows = list_decided_rows(table, command)
+        set_memberships(table.arrays, RowSet.UNDRAWN_SAMPLE.value, rows, False)
+        unselected = rows[table.contributions["reason"][rows] == ReasonCode.NONE.value]
+        set_memberships(table.arrays, RowSet.UNSELECTED.value, unselected, True)
+    if command.selections:
+        _apply_selections(state, command.selections)
     for round_ in state.rounds.values():
         refresh_sample(round_)
-    for repeat in command.repeats:
-        if contribution := find_draw_target(state, repeat):
-            contribution.audits.needs_repeat = repeat.is_repeated
-            refresh_audit(state, contribution)
+    if command.repeats:
+        _apply_repeat_draws(state, command.repeats)
     if command.block_seed:
-        audits.block_draw_count += 1
+        state.audits.block_draw_count += 1
         draw_blocks(state, command.block_seed)
-    for draw in command.draws:
-        _apply_draw(state, draw)
-
-
-def _apply_timeout(state: LedgerState, timeout: AuditTimeout) -> None:
-    audit = state.audits.find_audit(timeout.contribution_id)
-    start_ms = state.time_ms - state.policy.audit_timeout_ms
-    assignment = audit.assignments.get(timeout.auditor_index) if audit else None
-    if not (audit and audit.is_required and assignment and assignment.is_counted):
-        return
-    if assignment.is_expired or assignment.assigned_ms > start_ms:
-        return
-    contribution = state.get_audited_contribution(audit)
-    is_first = contribution.audits.phase is AuditPhase.PENDING and not any(
-        item.is_expired for item in audit.assignments.values()
-    )
-    audit.replacement_count += FIRST_REPLACEMENT_COUNT if is_first else 1
-    assignment.is_expired = True
-    refresh_audit(state, contribution)
-    if timeout.is_lapse:
-        state.audits.pool.lapsed[timeout.auditor_index] = False
-
-
-def update_auditors(state: LedgerState, command: UpdateAuditors) -> None:
-    for timeout in command.timeouts:
-        _apply_timeout(state, timeout)
-    state.audits.pool.next_weights |= {
-        item.auditor_index: item.weight
-        for item in command.weights
-        if item.auditor_index in state.active_auditors
-    }
-    auditor_pool.change_members(state, command.online, command.offline)
-
-
-def remove_auditor(state: LedgerState, auditor_index: ParticipantIndex) -> None:
-    """Take a revoked or convicted key out of the pool, and have its audits drawn again."""
-    for contribution_id in list(state.audits.get_queue(auditor_index)):
-        audit = state.audits.get_audit(contribution_id)
-        withdraw_assignment(state, audit, auditor_index)
-        refresh_audit(state, state.get_audited_contribution(audit))
-    auditor_pool.change_members(state, (), (auditor_index,))
+    if command.draws:
+        _apply_auditor_draws(state, command.draws)

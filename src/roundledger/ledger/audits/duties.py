@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from functools import partial
 
 from roundledger.ledger.audits import eligibility
 from roundledger.ledger.audits.final_audits import iterate_referee_targets
@@ -10,6 +9,8 @@ from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.layout import MISSING, ReasonCode, Status
+from roundledger.ledger.table.storage import read_column
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawAudits, DrawKind, Recheck
@@ -49,16 +50,15 @@ def _build_tasks(
     state: LedgerState, audits: Iterable[Audit], auditor_index: ParticipantIndex | None = None
 ) -> tuple[AuditTask, ...]:
     def build_task(audit: Audit) -> AuditTask:
-        reason = audit.reason
-        if auditor_index in audit.assignments:
-            kind = audit.assignments[auditor_index].kind
+        reason, signed_header = audit.reason, audit.signed_header
+        if auditor_index is not None and (kind := audit.find_kind(auditor_index)):
             if reason.is_first_audit and not is_urgent(state, audit):
                 is_counted = kind not in _UNCOUNTED_REASONS
                 reason = AuditReason.REPEAT if is_counted else AuditReason.BEST_EFFORT
             else:
                 reason = _UNCOUNTED_REASONS.get(kind, reason)
-        stripe_weights = state.get_stripe_weights(audit.signed_header.body)
-        return AuditTask(audit.contribution_id, reason, audit.signed_header, stripe_weights)
+        stripe_weights = state.get_stripe_weights(signed_header.body)
+        return AuditTask(audit.contribution_id, reason, signed_header, stripe_weights)
 
     def get_priority(task: AuditTask) -> tuple[int, float]:
         reason, round_number = task.reason, task.header.body.slot.round_number
@@ -81,7 +81,7 @@ def _build_final_task(item: FinalAuditTarget | Recheck) -> AuditTask:
 def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[ContributionId]]:
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
     if state.rules.draws_at_acceptance:
-        return state.audits.get_queues()
+        return state.audits.queues
     queues = defaultdict(list)
     for audit in state.audits.iterate_audits():
         # An overdue audit is offered to all who ever had it, which needs no further entry.
@@ -99,9 +99,8 @@ def list_audit_tasks(
 ) -> tuple[AuditTask, ...]:
     """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
     tasks: tuple[AuditTask, ...] = ()
-    if auditor_index in queues:
-        audits = map(state.audits.get_audit, queues[auditor_index])
-        tasks = _build_tasks(state, audits, auditor_index)
+    if ids := queues.get(auditor_index):
+        tasks = _build_tasks(state, map(state.audits.get_audit, ids), auditor_index)
     for audit in state.audits.final_audits.values():
         if audit.auditor_index == auditor_index:
             tasks += (_build_final_task(audit.target),)
@@ -123,9 +122,11 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
             return [index for draw in command.draws for index in draw.auditor_indexes]
         case RecordPasses(passes) if state.rules.draws_at_acceptance:
             # A duplicate's pass lowers the priority of the drawn auditor's task.
-            answered = (state.audits.find_audit(item.body.contribution_id) for item in passes)
-            first_audits = (item for item in answered if item and item.reason.is_first_audit)
-            return [index for audit in first_audits for index in audit.assignments]
+            table = state.table
+            rows = table.find_rows(read_column(passes, "body.contribution_id"))
+            rows = rows[rows != MISSING]
+            rows = rows[table.contributions["audit_reason"][rows] <= ReasonCode.SCREEN.value]
+            return table.list_indexes(table.list_assignments(rows, Status.ASSIGNED)[1]["auditor"])
         case RevealBeacon():
             drawn = (i for i in state.audits.final_audits.values() if i.drawn_ms == state.time_ms)
             return [audit.auditor_index for audit in drawn if audit.auditor_index is not None]
@@ -146,8 +147,8 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
     audits = state.audits
     if not state.rules.draws_at_acceptance:
         return _build_tasks(state, assignment.list_referee_audits(state))
-    unassigned = map(audits.get_audit, audits.unassigned_ids)
-    tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))
+    ids = state.table.list_ids(eligibility.list_referee_rows(state))
+    tasks = _build_tasks(state, map(audits.get_audit, ids))
     return (
         tasks
         + tuple(map(_build_final_task, audits.rechecks))

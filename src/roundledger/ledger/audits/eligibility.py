@@ -1,66 +1,116 @@
 """Who may audit a contribution in a version 2 ledger, and when the referee must."""
 
-from roundledger.ledger.audits.pardons import is_round_pardoned
+import numpy as np
+
+from roundledger.ledger.audits.lifecycle import has_current_assignment, is_counted_assignment
 from roundledger.ledger.audits.pool import (
     MIN_READY_DIVISOR,
     compute_takeover_ms,
     is_pool_absent,
     is_pool_depleted,
 )
-from roundledger.ledger.audits.state import Audit
-from roundledger.ledger.state import Contribution, LedgerState
-from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.compilation import kernel, rule
+from roundledger.ledger.table.layout import Arrays, Integers, Mask, Record, RowSet, Status
 
 
-def may_audit(
-    state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
-) -> bool:
-    header, passed_indexes = contribution.signed_header.body, contribution.audits.auditor_indexes
-    party_indexes = (header.slot.host_index, header.executor_index, *passed_indexes)
-    for challenge in contribution.unconfirmed_challenges:
-        # A pass contradicts the challengers, and only the referee can convict either side.
-        if passed_indexes or challenge.challenger_index == auditor_index:
+@rule
+def _has_same_operator(first: Record, second: Record) -> bool:
+    for index in range(len(first.invite_key)):
+        if first.invite_key[index] != second.invite_key[index]:
             return False
-    # Certificates count none of its passes in such a round.
-    if state.audits.pardons and is_round_pardoned(state, auditor_index, header.slot.round_number):
-        return False
-    participants = state.participants
-    invite_key = participants[auditor_index].audits.invite_key
-    return invite_key not in [participants[index].audits.invite_key for index in party_indexes]
+    return True
 
 
-def is_candidate(
-    state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
-) -> bool:
-    """Return whether a draw for `contribution` covers `auditor_index`.
-
-    A duplicate excludes nobody, or being idle at the right time would change the odds.
-    """
-    audit = state.audits.find_audit(contribution.contribution_id)
-    assignment = audit.assignments.get(auditor_index) if audit else None
-    return (
-        auditor_index in state.audits.pool.ready
-        and not (assignment and assignment.is_counted)
-        and may_audit(state, contribution, auditor_index)
+@rule
+def may_audit(table: Arrays, row: int, auditor: int) -> bool:
+    contribution, participants = table.contributions[row], table.participants
+    participant = participants[auditor]
+    for item in table.assignments[contribution.start : contribution.stop]:
+        # A pass contradicts the challengers, and only the referee can convict either side.
+        if item.status == Status.CHALLENGED and (
+            contribution.pass_count or item.auditor == auditor
+        ):
+            return False
+        if item.status == Status.COUNTED and _has_same_operator(
+            participant, participants[item.auditor]
+        ):
+            return False
+    return not (
+        # Certificates count none of its passes in such a round.
+        contribution.round_number <= participant.last_pardoned_round
+        or _has_same_operator(participant, participants[contribution.host])
+        or _has_same_operator(participant, participants[contribution.executor])
     )
 
 
-def needs_referee(state: LedgerState, audit: Audit) -> bool:
-    """Return whether `audit` is required, and exclusions leave it no auditor that answers.
+@rule
+def is_candidate(table: Arrays, row: int, auditor: int) -> bool:
+    """Return whether a draw for the contribution covers `auditor`.
+
+    A duplicate excludes nobody, or being idle at the right time would change the odds.
+    """
+    contribution = table.contributions[row]
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if assignment.auditor == auditor and is_counted_assignment(assignment):
+            return False
+    return bool(table.participants[auditor].is_ready and may_audit(table, row, auditor))
+
+
+@rule
+def compute_last_assigned_ms(table: Arrays, row: int) -> int:
+    contribution, time_ms = table.contributions[row], 0
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if is_counted_assignment(assignment):
+            time_ms = max(time_ms, assignment.time_ms)
+    return time_ms
+
+
+@rule
+def _needs_referee(
+    table: Arrays, row: int, auditors: Integers, is_depleted: bool, overdue_ms: int
+) -> bool:
+    """`overdue_ms` is the latest time of a draw whose auditors have had all their time."""
+    is_any_excluded = False
+    for auditor in auditors:
+        if not may_audit(table, row, auditor):
+            is_any_excluded = True
+        elif is_depleted or is_candidate(table, row, auditor):
+            return False
+    return is_depleted or is_any_excluded or compute_last_assigned_ms(table, row) <= overdue_ms
+
+
+@kernel
+def _select_referee_rows(
+    table: Arrays,
+    rows: Integers,
+    auditors: Integers,
+    is_depleted: bool,
+    overdue_ms: int,
+    is_selected: Mask,
+) -> None:
+    for offset, row in enumerate(rows):
+        is_selected[offset] = (
+            table.orders[RowSet.REQUIRED.value, row] != 0
+            and not has_current_assignment(table, row)
+            and _needs_referee(table, row, auditors, is_depleted, overdue_ms)
+        )
+
+
+def list_referee_rows(state: LedgerState) -> Integers:
+    """Return the required audits that exclusions leave no auditor that answers.
 
     If the auditors are absent, or all are late, audits wait first, to spare the referee.
     """
-    if not audit.is_required or audit.has_current_assignment:
-        return False
-    contribution, pool = state.get_audited_contribution(audit), state.audits.pool
-    if is_pool_absent(state):
-        return True
-    if is_pool_depleted(pool):
+    table, pool = state.table, state.audits.pool
+    if not len(rows := table.list_members(RowSet.UNASSIGNED)):
+        return rows
+    is_absent, column = is_pool_absent(state), "is_ready"
+    if is_depleted := is_absent or is_pool_depleted(pool):
         # A lapsed key that may audit nothing gets no probe, so it cannot end the depletion.
         is_fleet_online = MIN_READY_DIVISOR * len(pool.online) >= max(1, pool.established_size)
-        indexes = pool.online if is_fleet_online else state.active_auditors
-        return not any(may_audit(state, contribution, index) for index in indexes)
-    if any(is_candidate(state, contribution, index) for index in pool.ready):
-        return False
-    is_overdue = state.time_ms >= compute_takeover_ms(state, audit.last_assigned_ms)
-    return is_overdue or not all(may_audit(state, contribution, index) for index in pool.ready)
+        column = "is_online" if is_fleet_online else "is_active_auditor"
+    auditors = np.flatnonzero(table.participants[column] & (not is_absent))
+    overdue_ms, is_selected = state.time_ms - compute_takeover_ms(state), np.zeros(len(rows), bool)
+    _select_referee_rows(table.arrays, rows, auditors, is_depleted, overdue_ms, is_selected)
+    return rows[is_selected]

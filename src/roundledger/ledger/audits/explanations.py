@@ -3,7 +3,7 @@
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.audits import AuditReason
+from roundledger.ledger.table.layout import ReasonCode, RowSet
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
 
 
@@ -51,7 +51,7 @@ def find_pace_limit(state: LedgerState, time_ms: int) -> str | None:
         return f"window_seconds is too long for history_bound = {policy.history_bound}"
     if blocker is None or blocker.code not in ("audits", "coverage", "passes"):
         return None
-    reasons = {audit.reason for audit in state.audits.iterate_audits()}
-    if blocker.code == "coverage" or AuditReason.COVERAGE in reasons:
+    reasons = state.table.contributions["audit_reason"][state.table.list_members(RowSet.REQUIRED)]
+    if blocker.code == "coverage" or ReasonCode.COVERAGE.value in reasons:
         return f'the auditors cannot keep up with coverage = "{oldest.audits.policy.coverage}"'
     return f"the auditors cannot keep up with audit_rate = {audits.sample_ppm / MILLION:g}"

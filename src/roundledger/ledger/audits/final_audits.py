@@ -14,7 +14,8 @@ from roundledger.ledger.audits.pool import (
     is_pool_depleted,
 )
 from roundledger.ledger.audits.state import FinalAudit, FinalRange
-from roundledger.ledger.state import LedgerState, RejectedCommandError, Round
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.ledger.table.layout import Records
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header, Slot, hash_header
@@ -31,13 +32,13 @@ REDRAW_ROUND_COUNT = 8
 _MAX_TRIAL_COUNT = 8
 
 
-def record_final_work(state: LedgerState, round_: Round) -> None:
-    """Call when `round_` becomes final."""
-    for contribution in round_.iterate_contributions():
-        if not contribution.audits.is_passed_by_referee:
-            facts = state.participants[contribution.header.executor_index].audits
-            facts.first_final_round = facts.first_final_round or round_.round_number
-            facts.last_final_round = round_.round_number
+def record_final_work(state: LedgerState, round_number: RoundNumber, items: Records) -> None:
+    """Call with the contributions of a round that becomes final."""
+    participants = state.table.participants
+    executors = items["executor"][~items["is_passed_by_referee"]]
+    first_rounds = participants["first_final_round"]
+    first_rounds[executors[first_rounds[executors] == 0]] = round_number
+    participants["last_final_round"][executors] = round_number
 
 
 def queue_convicted_work(state: LedgerState) -> None:

@@ -1,46 +1,68 @@
 """Everything that the other rules of the ledger tell the audits, or ask of them."""
 
-from roundledger.ledger.audits import draws, final_audits, pool
-from roundledger.ledger.audits.coverage import extend_coverage, extend_coverages, is_covered
+from collections.abc import Sequence
+from operator import attrgetter
+
+import numpy as np
+
+from roundledger.ledger.audits import draws, final_audits, pool, timeouts
+from roundledger.ledger.audits.allocation import build_allocation
+from roundledger.ledger.audits.coverage import extend_coverages, is_covered
 from roundledger.ledger.audits.lifecycle import (
     BACKLOG_REASONS,
-    discard_audit,
-    refresh_audit,
+    discard_audits,
+    refresh_contribution,
 )
-from roundledger.ledger.audits.pardons import is_round_pardoned, record_unpardoned_header
+from roundledger.ledger.audits.pardons import record_unpardoned_header
+from roundledger.ledger.audits.passes import void_convicted_passes
 from roundledger.ledger.audits.probation import exhaust_violated_probations, find_inherited_count
 from roundledger.ledger.audits.standing import find_standing_blocker
-from roundledger.ledger.audits.state import (
-    AuditPhase,
-    ContributionAudits,
-    ParticipantAudits,
-    RoundAudits,
-)
+from roundledger.ledger.audits.state import RoundAudits
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.table.layout import (
+    MISSING,
+    AuditPhase,
+    Integers,
+    Location,
+    ReasonCode,
+    RowSet,
+)
+from roundledger.ledger.table.operations import set_memberships
+from roundledger.ledger.table.views import ParticipantAudits, list_contributions
 from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.enrollment import Invite
-from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.manifest import AuditPolicy
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 
 
 def create_participant_audits(
     state: LedgerState, index: ParticipantIndex, invite: Invite
 ) -> ParticipantAudits:
-    rank_key = int.from_bytes(hash_values("rank", state.run_id, index)[:7])
-    probation_count = find_inherited_count(state, index)
-    return ParticipantAudits(rank_key, invite.invite_key, probation_count=probation_count)
+    table = state.table
+    facts = ParticipantAudits(table, table.add_participant(index))
+    facts.rank_key = int.from_bytes(hash_values("rank", state.run_id, index)[:7])
+    facts.probation_count, facts.answer_ms = find_inherited_count(state, index), None
+    facts.invite_key = invite.invite_key
+    return facts
 
 
 def record_role_change(state: LedgerState, participant_index: ParticipantIndex) -> None:
-    if participant_index not in state.active_auditors:
-        state.audits.capacities.pop(participant_index, None)
-        if state.rules.draws_at_acceptance and state.participants[participant_index].is_auditor:
-            draws.remove_auditor(state, participant_index)
+    """Call after each change of a key's roles, conviction, pardons or probation."""
+    audits, index, columns = state.audits, participant_index, state.table.participant_columns
+    row, pardons = state.table.participant_rows[index], audits.pardons.get(index)
+    columns["is_convicted"][row] = index in state.convictions
+    columns["is_active_auditor"][row] = index in state.active_auditors
+    columns["is_on_probation"][row] = audits.is_on_probation(index)
+    columns["last_pardoned_round"][row] = pardons[-1].last_round if pardons else 0
+    if index not in state.active_auditors:
+        audits.capacities.pop(index, None)
+        if state.rules.draws_at_acceptance and state.participants[index].is_auditor:
+            timeouts.remove_auditor(state, index)
 
 
 def amend_policy(state: LedgerState, policy: AuditPolicy) -> None:
@@ -54,48 +76,85 @@ def replace_beacon(state: LedgerState, commitment: Digest) -> None:
     pool.invalidate_draws(state)
 
 
+def _adopt_policy(state: LedgerState, audits: RoundAudits) -> None:
+    audits.policy = policy = state.audits.policy
+    columns, row = audits.rows.locate_row()
+    columns["is_fully_audited"][row] = policy.sample_ppm == MILLION
+    columns["has_repeats"][row] = policy.repeat_ppm > 0
+    columns["covers_own_slots"][row] = policy.coverage is Coverage.LATEST
+
+
 def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundAudits:
     """Call once, when `round_number` first opens."""
-    if not state.rules.draws_at_acceptance:
-        return RoundAudits(state.audits.policy)
-    pool.count_online_round(state)
-    if older := state.rounds.get(RoundNumber(round_number - 2)):
-        older.audits.deck = None
-    previous = state.rounds.get(RoundNumber(round_number - 1))
-    deck = pool.build_deck(state, previous.audits.deck if previous else None)
-    return RoundAudits(state.audits.policy, deck=deck)
-
-
-def record_acceptance(state: LedgerState, round_: Round, contribution: Contribution) -> None:
-    """Call after `contribution` has filled its slot."""
+    audits = RoundAudits(state.table.add_round(round_number), state.audits.policy)
+    _adopt_policy(state, audits)
     if state.rules.draws_at_acceptance:
-        draws.start_audit(state, round_, contribution)
-    if state.audits.pardons:
-        record_unpardoned_header(state, contribution.header)
+        pool.count_online_round(state)
+        if older := state.rounds.get(RoundNumber(round_number - 2)):
+            older.audits.allocation = None
+        previous = state.rounds.get(RoundNumber(round_number - 1))
+        audits.allocation = build_allocation(
+            state, previous.audits.allocation if previous else None
+        )
+    return audits
+
+
+def record_acceptances(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
+    """Call after `headers` have filled their slots, and have become the table's last rows."""
+    table = state.table
+    rows = np.arange(len(table.headers) - len(headers), len(table.headers))
+    added = table.contributions[rows[0] :]
+    added["phase"], added["block_audit_id"] = AuditPhase.UNSELECTED.value, MISSING
+    added["audit_reason"] = ReasonCode.BEST_EFFORT.value
+    if disputed := {dispute.header for dispute in state.disputes}:
+        added["is_disputed"] = [item.body in disputed for item in headers]
+    if state.rules.draws_at_acceptance:
+        if any(round_.audits.removal_counts for round_ in state.open_rounds):
+            added["header_count"] = [
+                state.rounds[slot.round_number].audits.removal_counts.get(slot.host_index, 0)
+                for slot in map(attrgetter("body.slot"), headers)
+            ]
+        draws.start_audits(table.arrays, rows, state.time_ms)
+    for item in headers if state.audits.pardons else ():
+        if item.body.executor_index in state.audits.pardons:
+            record_unpardoned_header(state, item.body)
+
+
+def record_removals(state: LedgerState, round_: Round, rows: Integers) -> None:
+    """Call after these contributions have left their slots. A drawn audit survives that."""
+    table, items, counts = (
+        state.table,
+        state.table.contributions.take(rows),
+        round_.audits.removal_counts,
+    )
+    for host_index in table.list_indexes(items["host"]):
+        counts[host_index] = counts.get(host_index, 0) + 1
+    is_struck = items["strike_index"] != 0
+    is_kept = (items["reason"] != 0) | np.isin(rows + table.first_id, list(table.challenges))
+    discard_audits(table.arrays, rows[~(is_struck | is_kept)])
+    if state.rules.limits_pardons:
+        is_kept |= items["executor"] != items["host"]  # See `list_replayable_records`.
+    locations, abandoned = table.contributions["location"], rows[is_kept & ~is_struck]
+    locations[rows] = np.where(is_struck, Location.STRUCK.value, Location.NONE.value)
+    locations[abandoned] = Location.ABANDONED.value
+    for contribution in list_contributions(round_.audits.rows, abandoned):
+        round_.abandoned[contribution.contribution_id] = contribution
+    for contribution in list_contributions(round_.audits.rows, rows[is_struck]):
+        refresh_contribution(state, contribution)
+    for row_set in RowSet.UNDRAWN_SAMPLE, RowSet.UNSELECTED:
+        set_memberships(table.arrays, row_set.value, rows, False)
+    pool.invalidate_draws(state)
 
 
 def record_removal(state: LedgerState, round_: Round, contribution: Contribution) -> None:
-    """Call after `contribution` has left its slot. A drawn audit survives that."""
-    if contribution.strike_index:
-        refresh_audit(state, contribution)
-    elif contribution.audits.reason or contribution.unconfirmed_challenges:
-        round_.abandoned[contribution.contribution_id] = contribution
-    else:
-        discard_audit(state, contribution.contribution_id)
-        # See `list_replayable_records`.
-        if state.rules.limits_pardons and contribution.is_substituted:
-            round_.abandoned[contribution.contribution_id] = contribution
-    host_index = contribution.header.slot.host_index
-    round_.audits.undrawn_hosts.pop(host_index, None)
-    round_.audits.unselected_hosts.pop(host_index, None)
-    pool.invalidate_draws(state)
+    record_removals(state, round_, contribution.row_array)
 
 
 def record_seal(state: LedgerState, round_: Round) -> None:
     if state.rules.draws_at_acceptance:
         draws.refresh_sample(round_)
     else:
-        round_.audits.policy = state.audits.policy
+        _adopt_policy(state, round_.audits)
     round_.audits.is_screened = not (
         round_.audits.policy.screen_count and round_.contribution_count
     )
@@ -103,44 +162,9 @@ def record_seal(state: LedgerState, round_: Round) -> None:
 
 def record_voided_seal(round_: Round) -> None:
     round_.audits.is_sample_drawn = False
-    if round_.audits.draw_index:
-        round_.audits.unselected_hosts = {}  # A version 1 round ranks them again at its next seal.
-
-
-def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
-    for index in facts.auditor_indexes + facts.uncounted_indexes:
-        if index in state.convictions:
-            facts.voided_indexes += (index,)
-    if facts.uncounted_indexes:
-        facts.uncounted_indexes = tuple(
-            i for i in facts.uncounted_indexes if i not in state.convictions
-        )
-    standing = tuple(index for index in facts.auditor_indexes if index not in state.convictions)
-    if standing != facts.auditor_indexes:
-        facts.auditor_indexes, facts.has_voided_pass = standing, True
-        if not standing:
-            # The next auditor must not know that nobody will repeat its pass.
-            facts.needs_repeat = facts.needs_repeat or None
-
-
-def _list_affected(state: LedgerState, round_: Round) -> list[Contribution]:
-    """Leave out the settled contributions, whose audits no conviction so far can change."""
-    convicted = state.convictions.keys()
-    suspects = {*convicted, *(dispute.header.executor_index for dispute in state.disputes)}
-    # In version 1, a seal can change the policy from which a phase follows.
-    is_fixed = state.rules.draws_at_acceptance
-    settled_phases = {AuditPhase.STANDING, AuditPhase.UNSELECTED} if is_fixed else set()
-    pending_ids, is_clean = state.audits.get_pending_ids(), set(convicted).isdisjoint
-    return [
-        item
-        for item in round_.iterate_all_contributions()
-        if (facts := item.audits).phase not in settled_phases
-        or item.contribution_id in pending_ids
-        or item.signed_header.body.executor_index in suspects
-        or not is_clean(facts.auditor_indexes + facts.uncounted_indexes)
-        or item.finding
-        or item.unconfirmed_challenges
-    ]
+    if round_.audits.draw_index:  # A version 1 round ranks them again at its next seal.
+        rows = round_.audits.list_members(RowSet.UNSELECTED)
+        set_memberships(round_.table.arrays, RowSet.UNSELECTED.value, rows, False)
 
 
 def record_convictions(state: LedgerState) -> None:
@@ -148,26 +172,23 @@ def record_convictions(state: LedgerState) -> None:
     exhaust_violated_probations(state)
     final_audits.queue_convicted_work(state)
     pool.invalidate_draws(state)
-    for participant in state.participants.values():
-        participant.audits.covered_indexes = participant.audits.final_covered_indexes.copy()
+    participants = state.table.participants
+    participants["covered_indexes"] = participants["final_covered_indexes"]
     for round_ in state.rounds.values():
-        for contribution in _list_affected(state, round_):
-            _void_passes(state, contribution.audits)
-            refresh_audit(state, contribution)
-        extend_coverages(state, round_.iterate_all_contributions())
+        void_convicted_passes(state.table.arrays, round_.list_audited_rows(), state.time_ms)
 
 
 def record_dispute_change(state: LedgerState, contribution: Contribution) -> None:
     """Call after a dispute about `contribution` has opened, and after each verdict on it."""
     pool.invalidate_draws(state)
-    refresh_audit(state, contribution)
+    refresh_contribution(state, contribution)
 
 
 def record_referee_pass(state: LedgerState, contribution: Contribution) -> None:
     """The referee re-executed `contribution` and obtained the result in its header."""
     contribution.audits.is_passed_by_referee = True
-    extend_coverage(state, contribution)
-    refresh_audit(state, contribution)
+    extend_coverages(state.table.arrays, contribution.row_array, False)
+    refresh_contribution(state, contribution)
 
 
 def list_liable_auditors(
@@ -177,22 +198,6 @@ def list_liable_auditors(
     facts = contribution.audits
     voided_indexes = facts.voided_indexes if state.rules.keeps_liable_passes else ()
     return facts.auditor_indexes + facts.uncounted_indexes + voided_indexes
-
-
-def list_final_contributions(state: LedgerState, round_: Round) -> tuple[FinalContribution, ...]:
-    rules = state.rules
-    return tuple(
-        FinalContribution(
-            (header := item.signed_header.body).slot.host_index,
-            header.executor_index,
-            item.accept_index,
-            (facts := item.audits).auditor_indexes,
-            facts.is_reexecuted,
-            facts.uncounted_indexes + facts.voided_indexes if rules.keeps_liable_passes else (),
-            facts.is_passed_by_referee and rules.keeps_referee_passes,
-        )
-        for item in round_.list_ordered_contributions()
-    )
 
 
 def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
@@ -213,7 +218,11 @@ def count_backlog_rounds(state: LedgerState) -> int:
         for round_ in state.rounds.values()
         if round_.is_sealed and not (round_.audits.is_sample_drawn and round_.audits.is_screened)
     }
-    pending = {number for number, round_ in state.rounds.items() if round_.audits.backlog_ids}
+    pending = {
+        number
+        for number, round_ in state.rounds.items()
+        if round_.audits.count_members(RowSet.BACKLOG)
+    }
     # A challenge hands the audit to the referee, who has yet to finish it.
     disputed = {
         dispute.header.slot.round_number
@@ -233,13 +242,13 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
         return Blocker("sample", f"the sample of round {number} is not drawn")
     if not round_.audits.is_screened:
         return Blocker("screens", f"round {number} is not screened")
-    if pending_count := len(round_.audits.required_ids):
+    if pending_count := round_.audits.count_members(RowSet.REQUIRED):
         return Blocker("audits", f"round {number} has {pending_count} required audits pending")
     if is_window_open:
         return None
     if not is_covered(state, round_):
         return Blocker("coverage", f"executors of round {number} await a coverage audit")
-    if any(audit.round_number == number for audit in state.audits.undrawn_repeats.values()):
+    if round_.audits.count_members(RowSet.UNDRAWN_REPEAT):
         return Blocker("repeats", f"the repeats of round {number} are not drawn")
     if not state.rules.draws_at_acceptance:
         return None  # The leader applies `find_standing_blocker` itself.
@@ -248,22 +257,3 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
     if state.audits.revealed_round < number:
         return Blocker("reveal", f"the secret of round {number} is not revealed")
     return None
-
-
-def record_finalization(state: LedgerState, round_: Round) -> None:
-    """Call before the state drops `round_`."""
-    final_audits.record_final_work(state, round_)
-    records = (*round_.iterate_all_contributions(), *round_.struck.values())
-    pending_ids = state.audits.get_pending_ids()
-    for key in [item.contribution_id for item in records if item.contribution_id in pending_ids]:
-        discard_audit(state, key)  # Only best-effort audits remain.
-    extend_coverages(state, records, is_final=True)
-    for contribution in () if state.rules.keeps_liable_passes else round_.iterate_contributions():
-        for index in contribution.audits.voided_indexes:
-            state.audits.voided_final_passes.append((contribution.header.slot, index))
-    for contribution in round_.iterate_contributions():
-        if not contribution.audits.is_reexecuted:
-            index = contribution.header.executor_index
-            facts = state.participants[index].audits
-            facts.unaudited_count += 1
-            facts.pardoned_unaudited_count += is_round_pardoned(state, index, round_.round_number)

@@ -1,20 +1,32 @@
 """The phases of a contribution's audit.
 
 Other modules change the facts about a contribution and then call `refresh_audit`, which derives its
-phase and is the only writer of the indexes that follow from it.
+phase and is the only writer of the sets that follow from it.
 """
 
 from typing import NamedTuple
 
-from roundledger.ledger.audits.state import Audit, AuditPhase, WithdrawnAssignments
+import numpy as np
+
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.table.compilation import kernel, rule
+from roundledger.ledger.table.layout import (
+    Arrays,
+    AuditPhase,
+    FindingCode,
+    Integers,
+    KindCode,
+    ReasonCode,
+    Record,
+    Repeat,
+    RowSet,
+    Status,
+)
+from roundledger.ledger.table.operations import dequeue_audit, get_round, is_member, set_membership
+from roundledger.ledger.table.views import KINDS, REASON_CODES
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind
-from roundledger.protocol.history import Finding
-from roundledger.protocol.identifiers import (
-    ContributionId,
-    ParticipantIndex,
-)
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import MILLION
 
 AUDIT_PRIORITIES = {reason: priority for priority, reason in enumerate(AuditReason)}
@@ -58,6 +70,11 @@ PHASE_RULES = {
     # It has left the lineage, and no auditor's answer could convict anybody else.
     AuditPhase.DROPPED: PhaseRule(needs_auditor=False, is_verified=False, kept_kinds=_NONE),
 }
+# The same table by phase, and for the last one also by `KindCode`.
+_RULES = [PHASE_RULES[AuditPhase.DROPPED], *map(PHASE_RULES.__getitem__, AuditPhase)]
+_NEEDS_AUDITOR = np.array([item.needs_auditor for item in _RULES])
+IS_VERIFIED = np.array([item.is_verified for item in _RULES])
+KEEPS_KIND = np.array([[kind in item.kept_kinds for kind in KINDS] for item in _RULES])
 
 
 def is_fully_audited(state: LedgerState, round_: Round) -> bool:
@@ -65,105 +82,144 @@ def is_fully_audited(state: LedgerState, round_: Round) -> bool:
     return state.rules.draws_at_acceptance and round_.audits.policy.sample_ppm == MILLION
 
 
-def _derive_phase(state: LedgerState, round_: Round, contribution: Contribution) -> AuditPhase:
-    facts, header = contribution.audits, contribution.signed_header.body
-    if state.disputes and state.list_disputes(header):
+@rule
+def _derive_phase(table: Arrays, row: int) -> AuditPhase:
+    contribution, participants = table.contributions[row], table.participants
+    if contribution.is_disputed:
         return AuditPhase.DISPUTED
     # The referee re-executes a struck contribution, whatever its passes.
-    if contribution.strike_index or contribution.finding in (Finding.FALSE, Finding.VARYING):
+    finding = contribution.finding
+    if contribution.strike_index or finding == FindingCode.FALSE or finding == FindingCode.VARYING:
         return AuditPhase.DROPPED
-    for challenge in contribution.unconfirmed_challenges:
-        if challenge.challenger_index not in state.convictions:
+    for item in table.assignments[contribution.start : contribution.stop]:
+        if item.status == Status.CHALLENGED and not participants[item.auditor].is_convicted:
             return AuditPhase.CONFIRMING
-    if facts.is_passed_by_referee:
+    if contribution.is_passed_by_referee:
         return AuditPhase.REFEREED
-    is_optional = facts.reason is AuditReason.BEST_EFFORT
-    if not facts.auditor_indexes:
+    is_optional = contribution.reason == ReasonCode.BEST_EFFORT
+    if not contribution.pass_count:
         # With a pass, a repeat can still expose an auditor who colluded with the executor.
-        if header.executor_index in state.convictions:
+        if participants[contribution.executor].is_convicted:
             return AuditPhase.DROPPED
-        if facts.reason is None:
+        if contribution.reason == ReasonCode.NONE:
             return AuditPhase.UNSELECTED
         return AuditPhase.OPTIONAL if is_optional else AuditPhase.PENDING
-    if facts.needs_repeat and len(facts.auditor_indexes) < 2:
+    if contribution.repeat == Repeat.YES and contribution.pass_count < 2:
         return AuditPhase.REPEATING
-    is_repeatable = state.rules.draws_at_acceptance or not is_optional
-    if facts.needs_repeat is None and is_repeatable and round_.audits.policy.repeat_ppm:
+    is_repeatable = table.totals[0].draws_at_acceptance or not is_optional
+    if (
+        contribution.repeat == Repeat.UNDRAWN
+        and is_repeatable
+        and get_round(table, row).has_repeats
+    ):
         return AuditPhase.PASSED
     return AuditPhase.STANDING
 
 
-def _set_membership(
-    members: dict[ContributionId, None], key: ContributionId, is_member: bool
-) -> None:
-    if is_member:
-        members[key] = None
-    else:
-        members.pop(key, None)
+@rule
+def is_counted_assignment(assignment: Record) -> bool:
+    return bool(assignment.status == Status.ASSIGNED and assignment.kind < KindCode.DUPLICATE)
 
 
-def remove_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
-    del audit.assignments[auditor_index]
-    state.audits.dequeue_audit(auditor_index, audit.contribution_id)
+@rule
+def has_current_assignment(table: Arrays, row: int) -> bool:
+    contribution = table.contributions[row]
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if is_counted_assignment(assignment) and not assignment.is_expired:
+            return True
+    return False
 
 
-def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
-    """End an unanswered assignment. The pass of `auditor_index` may be in flight."""
-    remove_assignment(state, audit, auditor_index)
-    withdrawn = state.rounds[audit.round_number].audits.withdrawn.setdefault(
-        audit.contribution_id, WithdrawnAssignments(audit.signed_header.body.slot.host_index)
+@rule
+def withdraw_assignment(table: Arrays, row: int, assignment: Record) -> None:
+    """End an unanswered assignment. Its auditor's pass may be in flight."""
+    assignment.status = Status.WITHDRAWN.value
+    dequeue_audit(table, assignment.auditor, row)
+
+
+@rule
+def discard_audit(table: Arrays, row: int) -> None:
+    contribution = table.contributions[row]
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if assignment.status == Status.ASSIGNED:
+            withdraw_assignment(table, row, assignment)
+        elif assignment.status == Status.OFFERED:
+            assignment.status = Status.ENDED.value
+    contribution.replacement_count = 0
+    set_membership(table, RowSet.PENDING, row, False)
+    set_membership(table, RowSet.UNASSIGNED, row, False)
+
+
+@rule
+def refresh_audit(table: Arrays, row: int, time_ms: int) -> None:
+    contribution, draws_at_acceptance = (
+        table.contributions[row],
+        table.totals[0].draws_at_acceptance,
     )
-    withdrawn.auditor_indexes[auditor_index] = None
+    contribution.phase = phase = _derive_phase(table, row).value
+    reason = ReasonCode.BEST_EFFORT.value
+    if phase == AuditPhase.PENDING:
+        reason = contribution.reason
+    elif phase == AuditPhase.REPEATING or phase == AuditPhase.CONFIRMING:
+        reason = ReasonCode.REPEAT.value
+    was_required = is_member(table, RowSet.REQUIRED, row)
+    is_required = reason != ReasonCode.BEST_EFFORT
+    is_exempt = contribution.has_voided_pass and draws_at_acceptance
+    set_membership(table, RowSet.REQUIRED, row, is_required)
+    set_membership(table, RowSet.BACKLOG, row, reason <= ReasonCode.SCREEN and not is_exempt)
+    set_membership(table, RowSet.UNDRAWN_REPEAT, row, False)
+    set_membership(table, RowSet.UNDRAWN_REPEAT, row, phase == AuditPhase.PASSED)
+
+    is_pending = _NEEDS_AUDITOR[phase]
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if assignment.status != Status.ASSIGNED:
+            continue
+        if not KEEPS_KIND[phase, assignment.kind]:
+            withdraw_assignment(table, row, assignment)
+            continue
+        is_pending = True
+        if is_required and not was_required:
+            assignment.time_ms = time_ms  # Only a required audit has a timeout.
+    contribution.audit_reason = reason
+    if not is_pending:
+        discard_audit(table, row)
+        return
+    set_membership(table, RowSet.PENDING, row, is_pending)
+    if draws_at_acceptance:
+        is_unassigned = contribution.replacement_count > 0 or not has_current_assignment(table, row)
+        set_membership(table, RowSet.UNASSIGNED, row, _NEEDS_AUDITOR[phase] and is_unassigned)
 
 
-def discard_audit(state: LedgerState, contribution_id: ContributionId) -> None:
-    if audit := state.audits.remove_audit(contribution_id):
-        for auditor_index in list(audit.assignments):
-            withdraw_assignment(state, audit, auditor_index)
-        state.audits.unassigned_ids.pop(contribution_id, None)
+@kernel
+def select_rows(table: Arrays, rows: Integers, reasons: Integers, time_ms: int) -> None:
+    """Raise each contribution's reason to that of `reasons`. `ReasonCode.NONE` only refreshes."""
+    for offset, row in enumerate(rows):
+        contribution, reason = table.contributions[row], reasons[offset]
+        if reason != ReasonCode.NONE:
+            if contribution.reason == ReasonCode.NONE or reason < contribution.reason:
+                contribution.reason = reason
+            set_membership(table, RowSet.UNSELECTED, row, False)
+        refresh_audit(table, row, time_ms)
 
 
-def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
-    audits, facts, key = state.audits, contribution.audits, contribution.contribution_id
-    round_ = state.rounds[contribution.signed_header.body.slot.round_number]
-    facts.phase = phase = _derive_phase(state, round_, contribution)
-    rule, audit = PHASE_RULES[phase], audits.find_audit(key)
+@kernel
+def discard_audits(table: Arrays, rows: Integers) -> None:
+    for row in rows:
+        discard_audit(table, row)
 
-    reason = AuditReason.BEST_EFFORT
-    if phase is AuditPhase.PENDING and facts.reason:
-        reason = facts.reason
-    elif phase in (AuditPhase.REPEATING, AuditPhase.CONFIRMING):
-        reason = AuditReason.REPEAT
-    is_exempt = facts.has_voided_pass and state.rules.draws_at_acceptance
-    _set_membership(round_.audits.required_ids, key, reason is not AuditReason.BEST_EFFORT)
-    _set_membership(round_.audits.backlog_ids, key, reason in BACKLOG_REASONS and not is_exempt)
-    audits.undrawn_repeats.pop(key, None)
-    if phase is AuditPhase.PASSED:
-        audits.undrawn_repeats[key] = Audit(key, contribution.signed_header, AuditReason.REPEAT)
 
-    if audit is None:
-        if not rule.needs_auditor:
-            return
-        audit = audits.add_audit(Audit(key, contribution.signed_header, reason))
-    for auditor_index, assignment in list(audit.assignments.items()):
-        if assignment.kind not in rule.kept_kinds:
-            withdraw_assignment(state, audit, auditor_index)
-        elif not audit.is_required and reason is not AuditReason.BEST_EFFORT:
-            assignment.assigned_ms = state.time_ms  # Only a required audit has a timeout.
-    audit.reason = reason
-    if not (rule.needs_auditor or audit.assignments):
-        discard_audit(state, key)
-    elif state.rules.draws_at_acceptance:
-        is_unassigned = audit.replacement_count > 0 or not audit.has_current_assignment
-        _set_membership(audits.unassigned_ids, key, rule.needs_auditor and is_unassigned)
+def select_contributions(state: LedgerState, rows: Integers, reason: AuditReason | None) -> None:
+    reasons = np.full(len(rows), REASON_CODES[reason])
+    select_rows(state.table.arrays, rows, reasons, state.time_ms)
 
 
 def select_contribution(
     state: LedgerState, round_: Round, host_index: ParticipantIndex, reason: AuditReason
 ) -> None:
-    contribution = round_.get_contribution(host_index)
-    facts = contribution.audits
-    if facts.reason is None or AUDIT_PRIORITIES[reason] < AUDIT_PRIORITIES[facts.reason]:
-        facts.reason = reason
-    round_.audits.unselected_hosts.pop(host_index, None)
-    refresh_audit(state, contribution)
+    select_contributions(state, round_.get_contribution(host_index).row_array, reason)
+
+
+def refresh_contribution(state: LedgerState, contribution: Contribution) -> None:
+    is_disputed = bool(state.disputes and state.list_disputes(contribution.header))
+    state.table.columns["is_disputed"][contribution.row] = is_disputed
+    select_contributions(state, contribution.row_array, None)

@@ -18,7 +18,7 @@ def has_unsettled_work(state: LedgerState, index: ParticipantIndex) -> bool:
         if index in (dispute.header.executor_index, dispute.challenge.body.challenger_index):
             return True
     struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
-    return any(item.header.executor_index == index and item.finding is None for item in struck)
+    return any(item.executor_index == index and item.finding is None for item in struck)
 
 
 def check_pardon(state: LedgerState, participant_indexes: Sequence[ParticipantIndex]) -> None:
@@ -71,11 +71,11 @@ def list_replayable_records(state: LedgerState, round_: Round) -> list[Contribut
     return [
         item
         for item in round_.abandoned.values()
-        if item.header.executor_index in pardons
+        if item.executor_index in pardons
         and item.is_substituted
         and item.finding is None
         and item.header.slot.base_digest == round_.base_digest
-        and item.accept_index < pardons[item.header.executor_index][-1].log_index
+        and item.accept_index < pardons[item.executor_index][-1].log_index
     ]
 
 

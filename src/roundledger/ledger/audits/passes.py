@@ -1,106 +1,188 @@
-"""What a pass changes."""
+"""What a pass changes, and what a conviction of its signer undoes."""
 
 from collections.abc import Sequence
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
 
 from roundledger.ledger.audits.coverage import extend_coverage
 from roundledger.ledger.audits.eligibility import may_audit
 from roundledger.ledger.audits.final_audits import find_final_audit
-from roundledger.ledger.audits.lifecycle import discard_audit, refresh_audit, remove_assignment
-from roundledger.ledger.audits.pardons import is_round_pardoned
-from roundledger.ledger.audits.state import Audit
-from roundledger.ledger.state import Contribution, LedgerState
-from roundledger.protocol.audits import AuditPass, AuditReason
-from roundledger.protocol.contributions import hash_header
-from roundledger.protocol.history import Finding
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
+from roundledger.ledger.audits.lifecycle import (
+    discard_audit,
+    is_counted_assignment,
+    refresh_audit,
 )
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.compilation import kernel, rule
+from roundledger.ledger.table.layout import (
+    MISSING,
+    Arrays,
+    FindingCode,
+    IntegerRows,
+    Integers,
+    Location,
+    Repeat,
+    Status,
+)
+from roundledger.ledger.table.operations import change_status, dequeue_audit, find_assignment
+from roundledger.ledger.table.storage import join_digests, read_column
+from roundledger.protocol.audits import AuditPass
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.signatures import Signed
 
 
-def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
+@kernel
+def _find_answered_assignment(
+    table: Arrays, row: int, auditor: int, header_digest: Integers, accepts_late_pass: bool
+) -> int:
+    """Return the position of the current or withdrawn assignment that a pass answers."""
+    if row == MISSING or auditor == MISSING:
+        return MISSING
+    contribution, participant = table.contributions[row], table.participants[auditor]
+    for index, word in enumerate(header_digest):
+        if word != contribution.header_digest[index]:
+            return MISSING
+    status = Status.ASSIGNED if table.totals[0].draws_at_acceptance else Status.OFFERED
+    position = find_assignment(table, row, auditor, status)
+    if position != MISSING and participant.is_active_auditor:
+        return position
+    finding = contribution.finding
+    if (
+        accepts_late_pass
+        and contribution.location != Location.NONE
+        and (finding == FindingCode.NONE or finding == FindingCode.PRESUMED_FALSE)
+        and contribution.round_number > participant.last_pardoned_round
+    ):
+        return find_assignment(table, row, auditor, Status.WITHDRAWN)
+    return MISSING
+
+
+class AnsweredAudit(NamedTuple):
+    signed_header: SignedHeader
+
+
+def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> AnsweredAudit | None:
     """Return the pending, withdrawn or final audit that `audit_pass` answers."""
-    audit = _find_pending_audit(state, audit_pass)
-    if audit is None and (contribution := _find_late_target(state, audit_pass)):
-        key, header = contribution.contribution_id, contribution.signed_header
-        return Audit(key, header, AuditReason.BEST_EFFORT)
-    if audit is None and (final_audit := find_final_audit(state, audit_pass)):
-        return Audit(audit_pass.contribution_id, final_audit.target.header, AuditReason.BEST_EFFORT)
-    return audit
+    table = state.table
+    if 0 <= (row := audit_pass.contribution_id - table.first_id) < len(table.headers):
+        auditor = table.participant_rows.get(audit_pass.auditor_index, MISSING)
+        digest = np.frombuffer(bytearray(audit_pass.header_digest), np.int64)
+        position = _find_answered_assignment(
+            table.arrays, row, auditor, digest, state.rules.keeps_liable_passes
+        )
+        if position != MISSING:
+            return AnsweredAudit(decode(table.headers[row], SignedHeader))
+    final_audit = find_final_audit(state, audit_pass)
+    return AnsweredAudit(final_audit.target.header) if final_audit else None
 
 
-def _find_late_target(state: LedgerState, audit_pass: AuditPass) -> Contribution | None:
-    """Return the unjudged contribution whose withdrawn assignment `audit_pass` answers."""
-    key, index = audit_pass.contribution_id, audit_pass.auditor_index
-    for round_ in state.rounds.values() if state.rules.keeps_liable_passes else ():
-        withdrawn = round_.audits.withdrawn.get(key)
-        if withdrawn is None or index not in withdrawn.auditor_indexes:
-            continue
-        for item in round_.list_records(withdrawn.host_index):
-            if (
-                item.contribution_id == key
-                and item.finding in (None, Finding.PRESUMED_FALSE)
-                and audit_pass.header_digest == hash_header(state.run_id, item.header)
-                and not is_round_pardoned(state, index, round_.round_number)
-            ):
-                return item
-    return None
-
-
-def _find_pending_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
-    audit = state.audits.find_audit(audit_pass.contribution_id)
-    is_answered = (
-        audit is not None
-        and audit.is_assigned_to(audit_pass.auditor_index)
-        and audit_pass.auditor_index in state.active_auditors
-        and audit_pass.header_digest == hash_header(state.run_id, audit.signed_header.body)
-    )
-    return audit if is_answered else None
-
-
-def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> bool:
-    """Return whether the pass of `auditor_index` counts."""
-    assignment, auditor = audit.assignments[auditor_index], state.participants[auditor_index].audits
-    remove_assignment(state, audit, auditor_index)
-    auditor.answer_ms, auditor.latency_ms = state.time_ms, state.time_ms - assignment.assigned_ms
-    if auditor_index in state.audits.pool.lapsed:
-        state.audits.pool.lapsed[auditor_index] = True
-    contribution = state.get_audited_contribution(audit)
+@rule
+def _complete_assignment(
+    table: Arrays, row: int, auditor: int, position: int, time_ms: int
+) -> bool:
+    """Return whether the pass counts."""
+    contribution, assignment = table.contributions[row], table.assignments[position]
+    participant = table.participants[auditor]
+    dequeue_audit(table, assignment.auditor, row)
+    participant.answer_ms, participant.latency_ms = time_ms, time_ms - assignment.time_ms
     # Two replacements of one operator are not two opinions.
-    if not (assignment.is_counted and may_audit(state, contribution, auditor_index)):
+    if not (is_counted_assignment(assignment) and may_audit(table, row, auditor)):
         return False
-    facts = contribution.audits
-    facts.attempt += 1
-    audit.replacement_count = 0
-    if assignment.forces_repeat or facts.auditor_indexes:
-        facts.needs_repeat = True
+    contribution.attempt += 1
+    contribution.replacement_count = 0
+    if assignment.forces_repeat or contribution.pass_count:
+        contribution.repeat = Repeat.YES.value
     return True
 
 
-def _record_assigned_pass(state: LedgerState, audit: Audit, index: ParticipantIndex) -> None:
-    contribution = state.get_audited_contribution(audit)
-    if not state.rules.draws_at_acceptance:
-        discard_audit(state, audit.contribution_id)
-    if not state.rules.draws_at_acceptance or _complete_assignment(state, audit, index):
-        contribution.audits.auditor_indexes += (index,)
-        extend_coverage(state, contribution)
+@rule
+def _record_pass(table: Arrays, row: int, auditor: int, position: int, time_ms: int) -> None:
+    contribution, status = table.contributions[row], table.assignments[position].status
+    for assignment in table.assignments[contribution.start : contribution.stop]:
+        if assignment.auditor == auditor and assignment.status == Status.WITHDRAWN:
+            assignment.status = Status.ENDED.value  # So that a replay logs nothing.
+    if status == Status.WITHDRAWN:
+        change_status(table, row, position, Status.VOIDED)
+        return
+    if status == Status.OFFERED:
+        discard_audit(table, row)
+    if status == Status.OFFERED or _complete_assignment(table, row, auditor, position, time_ms):
+        change_status(table, row, position, Status.COUNTED)
+        contribution.pass_count += 1
+        extend_coverage(table, row, False)
     else:
-        contribution.audits.uncounted_indexes += (index,)
-    refresh_audit(state, contribution)
+        change_status(table, row, position, Status.UNCOUNTED)
+    refresh_audit(table, row, time_ms)
 
 
-def record_passes(state: LedgerState, passes: Sequence[Signed[AuditPass]]) -> None:
-    for audit_pass in (signed_pass.body for signed_pass in passes):
-        index = audit_pass.auditor_index
-        if audit := _find_pending_audit(state, audit_pass):
-            round_number = audit.round_number
-            _record_assigned_pass(state, audit, index)
-        elif contribution := _find_late_target(state, audit_pass):
-            round_number = contribution.header.slot.round_number
-            contribution.audits.voided_indexes += (index,)
-        else:
-            if find_final_audit(state, audit_pass):
-                del state.audits.final_audits[audit_pass.header_digest]
-            continue
-        if withdrawn := state.rounds[round_number].audits.withdrawn.get(audit_pass.contribution_id):
-            withdrawn.auditor_indexes.pop(index, None)  # So that a replay logs nothing.
+@kernel
+def _record_passes(
+    table: Arrays,
+    rows: Integers,
+    auditors: Integers,
+    header_digests: IntegerRows,
+    accepts_late_passes: bool,
+    time_ms: int,
+    statuses: Integers,
+) -> None:
+    """Set `statuses` to those of the assignments that the passes answered."""
+    for offset, row in enumerate(rows):
+        auditor, digest = auditors[offset], header_digests[offset]
+        position = _find_answered_assignment(table, row, auditor, digest, accepts_late_passes)
+        if position != MISSING:
+            statuses[offset] = table.assignments[position].status
+            _record_pass(table, row, auditor, position, time_ms)
+
+
+def record_passes(state: LedgerState, signed_passes: Sequence[Signed[AuditPass]]) -> None:
+    table, lapsed, passes = state.table, state.audits.pool.lapsed, [i.body for i in signed_passes]
+    auditors = table.find_participants(map(attrgetter("auditor_index"), passes))
+    statuses = np.full(len(passes), MISSING)
+    _record_passes(
+        table.arrays,
+        table.find_rows(read_column(passes, "contribution_id")),
+        auditors,
+        join_digests(map(attrgetter("header_digest"), passes)),
+        state.rules.keeps_liable_passes,
+        state.time_ms,
+        statuses,
+    )
+    if lapsed:
+        answered_indexes = table.list_indexes(auditors[statuses == Status.ASSIGNED.value])
+        lapsed.update(dict.fromkeys(lapsed.keys() & answered_indexes, True))
+    for offset in np.flatnonzero(statuses == MISSING) if state.audits.final_audits else ():
+        if find_final_audit(state, passes[offset]):
+            del state.audits.final_audits[passes[offset].header_digest]
+
+
+@rule
+def _void_status(table: Arrays, row: int, status: Status) -> int:
+    """Void the convicted keys' passes of `status`, and return their number."""
+    contribution, voided_count = table.contributions[row], 0
+    for position in range(contribution.start, contribution.stop):
+        # Each voided pass has moved to the end.
+        item = table.assignments[position - voided_count]
+        if item.status == status and table.participants[item.auditor].is_convicted:
+            change_status(table, row, position - voided_count, Status.VOIDED)
+            voided_count += 1
+    return voided_count
+
+
+@kernel
+def void_convicted_passes(table: Arrays, rows: Integers, time_ms: int) -> None:
+    """Also refresh each audit, and add the coverage of the passes that remain."""
+    for row in rows:
+        contribution = table.contributions[row]
+        voided_count = _void_status(table, row, Status.COUNTED)
+        if voided_count:
+            contribution.pass_count -= voided_count
+            contribution.has_voided_pass = True
+            # The next auditor must not know that nobody will repeat its pass.
+            if not contribution.pass_count and contribution.repeat == Repeat.NO:
+                contribution.repeat = Repeat.UNDRAWN.value
+        _void_status(table, row, Status.UNCOUNTED)
+        refresh_audit(table, row, time_ms)
+        extend_coverage(table, row, False)

@@ -1,4 +1,4 @@
-"""The auditors that draws cover, their capped shares, and each round's deck.
+"""The auditors that draws cover, and their capped shares.
 
 See journal/audits-at-acceptance.md for the attack that each rule prevents.
 """
@@ -7,11 +7,10 @@ from bisect import bisect_right
 from collections.abc import Iterable, Mapping
 from itertools import accumulate, repeat
 
-from msgspec import msgpack
+import numpy as np
 
-from roundledger.ledger.audits.state import AuditorPool, Deck
-from roundledger.ledger.state import LedgerState, Round
-from roundledger.protocol.digests import Digest, hash_bytes
+from roundledger.ledger.audits.state import AuditorPool
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -25,8 +24,6 @@ PEAK_ROUND_COUNT = 40
 MIN_READY_DIVISOR = 8
 # A visitor of under ten rounds stays below this, although its departure is noticed late.
 ESTABLISHED_ROUND_COUNT = 12
-# Cards that no host is dealt keep late hosts from inferring theirs from the earlier draws.
-MIN_UNDEALT_CARD_COUNT = 600
 
 
 class ShareTable:
@@ -121,8 +118,9 @@ def compute_fleet_size(state: LedgerState, time_ms: int) -> int:
 
 
 def _count_established(state: LedgerState) -> int:
-    participants = map(state.participants.__getitem__, state.audits.pool.online)
-    return sum(item.audits.online_round_count >= ESTABLISHED_ROUND_COUNT for item in participants)
+    participants = state.table.participants
+    is_established = participants["online_round_count"] >= ESTABLISHED_ROUND_COUNT
+    return int(np.count_nonzero(is_established & participants["is_online"]))
 
 
 def compute_established_size(state: LedgerState, time_ms: int) -> int:
@@ -139,40 +137,6 @@ def invalidate_draws(state: LedgerState) -> None:
     state.audits.pool.version = state.log_index
 
 
-def _list_drawable_hosts(round_: Round) -> Iterable[ParticipantIndex]:
-    """A sealed round without a sample draws one of all its contributions."""
-    needs_draw = round_.is_sealed and not round_.audits.is_sample_drawn
-    return round_.get_filled_hosts() if needs_draw else round_.audits.undrawn_hosts
-
-
-def hash_draw_inputs(state: LedgerState) -> Digest:
-    """Hash the inputs of draws that only the leader's own entries or a new version change."""
-    audits, pool = state.audits, state.audits.pool
-    rounds = (item for item in state.rounds.values() if item.round_number > audits.revealed_round)
-    terms = [(round_.audits.policy, round_.audits.deck) for round_ in rounds]
-    undrawn = [
-        (item.contribution_id, item.header.slot, item.audits.header_count)
-        for round_ in state.rounds.values()
-        for item in map(round_.get_contribution, _list_drawable_hosts(round_))
-    ]
-    values: tuple[object, ...] = (
-        state.run_id,
-        audits.beacon_position,
-        audits.block_draw_count,
-        undrawn,
-        pool.ready,
-        pool.weights,
-        pool.fleet_size,
-        terms,
-    )
-    # `undrawn` does not tell these from a sealed round's other hosts.
-    if state.rules.hashes_undrawn_hosts:
-        values += ([round_.audits.undrawn_hosts for round_ in state.rounds.values()],)
-    if audits.derivation:
-        values += (audits.derivation,)
-    return hash_bytes("draw-inputs", msgpack.encode(values))
-
-
 def change_members(
     state: LedgerState, online: Iterable[ParticipantIndex], offline: Iterable[ParticipantIndex]
 ) -> None:
@@ -181,13 +145,18 @@ def change_members(
     record_peak(pool.online_peaks, len(pool.online), state.time_ms, round_ms)
     record_peak(pool.ready_peaks, len(pool.ready), state.time_ms, round_ms)
     record_peak(pool.established_peaks, _count_established(state), state.time_ms, round_ms)
-    pool.online |= {index: None for index in online if index in state.active_auditors}
-    for index in offline:
-        pool.online.pop(index, None)
+    arrived = {index: None for index in online if index in state.active_auditors}
+    pool.online |= arrived
+    departed = [index for index in offline if pool.online.pop(index, True) is None]
     pool.lapsed = {index: False for index, has_answered in pool.lapsed.items() if not has_answered}
     pool.ready = pool.online.copy()
     for index in pool.lapsed:
         pool.ready.pop(index, None)
+    table, participants = state.table, state.table.participants
+    participants["is_online"][table.find_participants(arrived)] = True
+    participants["is_online"][table.find_participants(departed)] = False
+    participants["is_ready"] = participants["is_online"]
+    participants["is_ready"][table.find_participants(pool.lapsed)] = False
     pool.fleet_size = compute_fleet_size(state, state.time_ms)
     pool.established_size = compute_established_size(state, state.time_ms)
     invalidate_draws(state)
@@ -195,56 +164,5 @@ def change_members(
 
 def count_online_round(state: LedgerState) -> None:
     """Call when a round first opens."""
-    for index in state.audits.pool.online:
-        state.participants[index].audits.online_round_count += 1
-
-
-def _list_expected_hosts(state: LedgerState) -> list[ParticipantIndex]:
-    """Hosts that have left get no card, or the deck would grow and deal less evenly."""
-    recent_rounds = list(state.rounds.values())[-2:]
-    if not recent_rounds:
-        return sorted(state.active_hosts)
-    recent_hosts = set().union(*(round_.host_indexes for round_ in recent_rounds))
-    for index in reversed(state.participants):
-        if state.participants[index].enroll_index < recent_rounds[0].open_index:
-            break
-        recent_hosts.add(index)
-    return sorted(recent_hosts & state.active_hosts)
-
-
-def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[ParticipantIndex, int]:
-    """Return each key's undealt cards beyond its share of them, with `TOTAL_SHARE` for one card."""
-    if previous is None:
-        return {}
-    undealt_count = previous.card_count - sum(pool.dealt_counts.values())
-    return {
-        index: pool.balances[index]
-        - pool.dealt_counts.get(index, 0) * TOTAL_SHARE
-        - share * undealt_count
-        for index, share in pool.target_shares.items()
-    }
-
-
-def count_cards(host_count: int) -> int:
-    return host_count + max(host_count, MIN_UNDEALT_CARD_COUNT)
-
-
-def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
-    """Fix the weights of a new round, and refill the cards that `previous` did not deal."""
-    pool = state.audits.pool
-    invalidate_draws(state)
-    carry_over = _compute_carry_over(pool, previous)
-    pool.weights |= pool.next_weights
-    pool.next_weights, pool.dealt_counts = {}, {}
-    if not pool.ready or is_pool_short(pool):
-        return None
-    pool.target_shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
-    host_indexes = _list_expected_hosts(state)
-    card_count = count_cards(len(host_indexes))
-    # Cards above the cap stay owed, or a capped key would on average be dealt less than the cap.
-    pool.balances = {
-        index: max(0, share * card_count + min(share * card_count, carry_over.get(index, 0)))
-        for index, share in pool.target_shares.items()
-    }
-    shares = compute_shares(pool.balances, pool.balances, compute_cap_size(pool))
-    return Deck(host_indexes, card_count, shares, compute_cap_size(pool))
+    participants = state.table.participants
+    participants["online_round_count"] += participants["is_online"]

@@ -6,8 +6,8 @@ replica can compute it. See journal/beacon-after-a-restore.md.
 
 from collections.abc import Sequence
 
-from roundledger.ledger.audits.dealer import compute_beacon_value, find_owner_chain
 from roundledger.ledger.audits.pool import invalidate_draws
+from roundledger.ledger.audits.round_secrets import compute_beacon_value, find_owner_chain
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, ChainDerivation
 from roundledger.protocol.digests import Digest

@@ -1,15 +1,29 @@
 """When a pass stands. Finality, certificates and every report of verified work use only this."""
 
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable
 from functools import partial
 
-from roundledger.ledger.audits.coverage import iterate_coverable
-from roundledger.ledger.audits.lifecycle import PHASE_RULES
+import numpy as np
+
+from roundledger.ledger.audits.coverage import (
+    get_coverage_keys,
+    list_coverable,
+    select_reexecuted,
+    select_uncovered,
+)
+from roundledger.ledger.audits.lifecycle import IS_VERIFIED
 from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
-from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.table.layout import (
+    AuditPhase,
+    FindingCode,
+    Integers,
+    Location,
+    Mask,
+    Status,
+)
 from roundledger.protocol.api.reads import Blocker
-from roundledger.protocol.history import FinalContribution, Finding
+from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -26,19 +40,20 @@ def _list_contradicted_keys(state: LedgerState) -> set[ParticipantIndex]:
     }
 
 
-def _has_standing_pass(
-    contribution: Contribution, contradicted_keys: Set[ParticipantIndex]
-) -> bool:
-    facts = contribution.audits
-    return PHASE_RULES[facts.phase].is_verified and (
-        facts.is_passed_by_referee or contradicted_keys.isdisjoint(facts.auditor_indexes)
-    )
+def select_verified(state: LedgerState, rows: Integers) -> Mask:
+    """Return which of these contributions of non-final rounds have a standing pass."""
+    table = state.table
+    is_verified: Mask = IS_VERIFIED[table.contributions["phase"][rows]]
+    if state.disputes:
+        offsets, passes = table.list_assignments(rows, Status.COUNTED)
+        contradicted = table.find_participants(_list_contradicted_keys(state))
+        offsets = offsets[np.isin(passes["auditor"], contradicted)]
+        is_verified[offsets] &= table.contributions["is_passed_by_referee"][rows[offsets]]
+    return is_verified
 
 
 def is_verified(state: LedgerState, contribution: Contribution) -> bool:
-    """Return whether a contribution of a non-final round has a standing pass."""
-    contradicted_keys = _list_contradicted_keys(state) if state.disputes else set()
-    return _has_standing_pass(contribution, contradicted_keys)
+    return bool(select_verified(state, contribution.row_array)[0])
 
 
 def is_still_verified(
@@ -59,66 +74,45 @@ def is_still_verified(
     return not is_discredited or contribution.host_index in rechecked_hosts
 
 
-def _list_passed(state: LedgerState) -> list[Contribution]:
-    """The leader scans every non-final contribution in each pass, so `is_reexecuted` is inlined."""
-    return [
-        item
-        for round_ in state.rounds.values()
-        for group in (
-            round_.iterate_contributions(),
-            round_.abandoned.values(),
-            round_.struck.values(),
-        )
-        for item in group
-        if item.audits.auditor_indexes or item.audits.is_passed_by_referee
-    ]
+def _list_weakly_covered(
+    state: LedgerState, round_: Round, select_standing: Callable[[Integers], Mask]
+) -> Integers:
+    """Return the unaudited contributions of `round_` that no standing pass covers."""
+    table, contributions = state.table, state.table.contributions
+    is_held = contributions["location"] != Location.NONE.value
+    passed = np.flatnonzero(is_held & select_reexecuted(contributions))
+    # A varying slot counts as checked.
+    is_varying = contributions["finding"][passed] == FindingCode.VARYING.value
+    is_standing = select_standing(passed) | is_varying
+    standing = contributions.take(passed[is_standing])
+    covered_indexes = table.participants["final_covered_indexes"].copy()
+    np.maximum.at(covered_indexes, get_coverage_keys(standing), standing["accept_index"])
+    weak = select_uncovered(table, list_coverable(round_), covered_indexes)
+    if round_.audits.policy.coverage is not Coverage.BLOCK:
+        return weak
+    rows, weak_ids = round_.list_rows(), passed[~is_standing] + table.first_id
+    return np.concatenate((weak, rows[np.isin(contributions["block_audit_id"][rows], weak_ids)]))
 
 
-def _iterate_weakly_covered(
-    state: LedgerState, round_: Round, is_standing: Callable[[Contribution], bool]
-) -> Iterator[Contribution]:
-    """Yield the unaudited contributions of `round_` that no standing pass covers."""
-    weak_ids, covered_indexes = set(), dict[tuple[int, bool], int]()
-    for item in _list_passed(state):
-        # A varying slot counts as checked.
-        if is_standing(item) or item.finding is Finding.VARYING:
-            key = item.header.executor_index, item.is_substituted
-            covered_indexes[key] = max(covered_indexes.get(key, 0), item.accept_index)
-        else:
-            weak_ids.add(item.contribution_id)
-    for item in iterate_coverable(round_):
-        key = executor_index, kind = item.header.executor_index, item.is_substituted
-        final_index = state.participants[executor_index].audits.final_covered_indexes[kind]
-        if max(final_index, covered_indexes.get(key, 0)) <= item.accept_index:
-            yield item
-    if round_.audits.policy.coverage is Coverage.BLOCK:
-        for item in round_.iterate_contributions():
-            if item.audits.block_audit_id in weak_ids:
-                yield item
-
-
-def iterate_lacking_coverage(state: LedgerState, round_: Round) -> Iterator[Contribution]:
-    """Yield the unaudited contributions of `round_` that no held pass covers, even once it stands.
+def list_lacking_coverage(state: LedgerState, round_: Round) -> Integers:
+    """Return the unaudited rows of `round_` that no held pass covers, even once it stands.
 
     Unlike this, `covered_indexes` can include a pass whose contribution a rollback has dropped.
     """
-    return _iterate_weakly_covered(
-        state, round_, lambda item: item.audits.phase is not AuditPhase.DROPPED
+    phases = state.table.contributions["phase"]
+    return _list_weakly_covered(
+        state, round_, lambda rows: phases[rows] != AuditPhase.DROPPED.value
     )
 
 
 def find_standing_blocker(state: LedgerState, round_: Round) -> Blocker | None:
     """Return a blocker if `round_` rests on a pass, of any round, that does not stand."""
-    contradicted_keys, contributions = (
-        _list_contradicted_keys(state),
-        round_.iterate_contributions(),
-    )
-    passed = [item for item in contributions if item.is_reexecuted]
-    weak = [item for item in passed if not _has_standing_pass(item, contradicted_keys)]
-    if not weak and len(passed) < len(contributions):
-        is_standing = partial(_has_standing_pass, contradicted_keys=contradicted_keys)
-        weak = list(_iterate_weakly_covered(state, round_, is_standing))
-    if not weak:
+    rows = round_.list_rows()
+    passed = rows[select_reexecuted(state.table.contributions.take(rows))]
+    weak = passed[~select_verified(state, passed)]
+    if not len(weak) and len(passed) < len(rows):
+        weak = _list_weakly_covered(state, round_, partial(select_verified, state))
+    if not len(weak):
         return None
     return Blocker(
         "passes",

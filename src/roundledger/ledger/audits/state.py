@@ -3,16 +3,20 @@
 A `dict[..., None]` is a set in insertion order, so that equal ledgers give equal snapshots.
 """
 
-from collections.abc import Collection, Iterator, KeysView, Mapping
-from enum import IntEnum, auto
+from collections.abc import Collection, Mapping
 
+import numpy as np
 from msgspec import Struct, field
 
-from roundledger.protocol.audits import AuditReason
+from roundledger.ledger.table.layout import AuditPhase as AuditPhase
+from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.ledger.table.storage import RoundRows, Table
+from roundledger.ledger.table.views import Audit as Audit
+from roundledger.ledger.table.views import AuditQueues, AuditSet
 from roundledger.protocol.beacon import ChainDerivation
-from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
+from roundledger.protocol.draws import Recheck
 from roundledger.protocol.final_audits import FinalAuditTarget
 from roundledger.protocol.history import PardonedConviction
 from roundledger.protocol.identifiers import (
@@ -23,153 +27,27 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import AuditPolicy, Manifest
 from roundledger.protocol.probation import ProbationStatus
-from roundledger.protocol.signatures import PublicKey
 
 
-class AuditPhase(IntEnum):
-    """`lifecycle.PHASE_RULES` describes each."""
+class Allocation(Struct):
+    """The auditors of one round's first audits. Draws hash it with its encoded field names."""
 
-    UNSELECTED = auto()
-    OPTIONAL = auto()
-    PENDING = auto()
-    PASSED = auto()
-    REPEATING = auto()
-    STANDING = auto()
-    DISPUTED = auto()
-    CONFIRMING = auto()
-    REFEREED = auto()
-    DROPPED = auto()
-
-
-class ParticipantAudits(Struct, array_like=True, gc=False):
-    # A pseudorandom number, not of the participant's choosing.
-    rank_key: int
-    # One operator's invites share their key, and its participants never audit each other.
-    invite_key: PublicKey
-    # By `Contribution.is_substituted`: the highest accept index among the contributions it executed
-    # that passed an audit, and the same over final rounds alone, where no pass can be voided.
-    covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
-    final_covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
-    # The ledger time of its latest pass, and how long after the assignment that came.
-    answer_ms: int | None = None
-    latency_ms: int = 0
-    # The number of its next contributions that are audited twice.
-    probation_count: int = 0
-    # Its final contributions that nobody re-executed, and those of rounds that a pardon covers.
-    unaudited_count: int = 0
-    pardoned_unaudited_count: int = 0
-    # The rounds that opened while it was an online auditor.
-    online_round_count: int = 0
-    # The final rounds with its work that no `FinalRange` has covered. 0: there are none.
-    first_final_round: RoundNumber = RoundNumber(0)
-    last_final_round: RoundNumber = RoundNumber(0)
-
-
-class ContributionAudits(Struct, array_like=True, gc=False):
-    phase: AuditPhase = AuditPhase.UNSELECTED
-    # The most urgent reason for which it was selected, or None if it never was.
-    reason: AuditReason | None = None
-    # The unconvicted auditors whose passes count, and those who passed a duplicate or a spare.
-    auditor_indexes: tuple[ParticipantIndex, ...] = ()
-    uncounted_indexes: tuple[ParticipantIndex, ...] = ()
-    # Those whose passes a conviction has voided, or whose assignments were withdrawn before them.
-    voided_indexes: tuple[ParticipantIndex, ...] = ()
-    is_passed_by_referee: bool = False
-    has_voided_pass: bool = False
-    # None until the beacon has decided whether a second auditor repeats the pass.
-    needs_repeat: bool | None = None
-    # Under block coverage: the id of the contribution that the beacon drew from its block.
-    block_audit_id: ContributionId | None = None
-    # These key its draws: the headers that its slot accepted earlier, and `Draw.attempt`.
-    header_count: int = 0
-    attempt: int = 0
-
-    @property
-    def is_reexecuted(self) -> bool:
-        return self.is_passed_by_referee or bool(self.auditor_indexes)
-
-
-class AuditAssignment(Struct, array_like=True, gc=False):
-    kind: DrawKind
-    assigned_ms: int
-    forces_repeat: bool
-    # It has timed out. A late pass still counts.
-    is_expired: bool = False
-
-    @property
-    def is_counted(self) -> bool:
-        return self.kind not in UNCOUNTED_KINDS
-
-
-class Audit(Struct, gc=False):
-    """The re-execution that a contribution waits for. It has at most one."""
-
-    contribution_id: ContributionId
-    signed_header: SignedHeader
-    reason: AuditReason
-    # Version 1. The last one is the current assignee. An earlier one's late pass counts as well.
-    assignees: list[ParticipantIndex] = field(default_factory=list)
-    deadline_ms: int = 0
-    # Version 2. By auditor index.
-    assignments: dict[ParticipantIndex, AuditAssignment] = field(default_factory=dict)
-    # The replacements that timeouts have made due and that are not drawn yet.
-    replacement_count: int = 0
-
-    @property
-    def round_number(self) -> RoundNumber:
-        return self.signed_header.body.slot.round_number
-
-    @property
-    def is_required(self) -> bool:
-        return self.reason is not AuditReason.BEST_EFFORT
-
-    @property
-    def has_current_assignment(self) -> bool:
-        return any(item.is_counted and not item.is_expired for item in self.assignments.values())
-
-    @property
-    def last_assigned_ms(self) -> int:
-        return max((i.assigned_ms for i in self.assignments.values() if i.is_counted), default=0)
-
-    @property
-    def latest_auditor(self) -> ParticipantIndex | None:
-        counted = [index for index, item in self.assignments.items() if item.is_counted]
-        return next(reversed(self.assignees or counted or self.assignments), None)
-
-    def is_assigned_to(self, auditor_index: ParticipantIndex) -> bool:
-        return auditor_index in self.assignments or auditor_index in self.assignees
-
-
-class WithdrawnAssignments(Struct, array_like=True, gc=False):
-    """The auditors that lost an assignment to one contribution, and have not passed it since."""
-
-    host_index: ParticipantIndex
-    auditor_indexes: dict[ParticipantIndex, None] = field(default_factory=dict)
-
-
-class Deck(Struct):
-    """The cards of one round. Their order is secret."""
-
-    # In ascending order. A host's rank selects its card.
+    # In ascending order. A secret permutation maps a host's rank to one of the positions.
     host_indexes: list[ParticipantIndex]
-    card_count: int
-    # By auditor index: its part of the deck, out of `pool.TOTAL_SHARE`.
+    position_count: int = field(name="card_count")
+    # By auditor index: its part of the positions, out of `pool.TOTAL_SHARE`.
     shares: dict[ParticipantIndex, int]
     # The `pool.compute_cap_size` that capped the shares.
     cap_size: int
 
 
 class RoundAudits(Struct):
+    rows: RoundRows
     # The terms in force at the round's first opening, or in version 1 at its latest seal.
     policy: AuditPolicy
     # Both describe its current seal.
     is_sample_drawn: bool = False
     is_screened: bool = False
-    # The hosts whose contributions nothing has selected. In version 1 they are in beacon order.
-    unselected_hosts: dict[ParticipantIndex, None] = field(default_factory=dict)
-    # The ids of its pending audits that hold finality, and of those that count as backlog.
-    required_ids: dict[ContributionId, None] = field(default_factory=dict)
-    backlog_ids: dict[ContributionId, None] = field(default_factory=dict)
 
     # Version 1. The reveal that drew its latest sample, whose value also assigns its audits.
     beacon_value: bytes = b""
@@ -177,13 +55,23 @@ class RoundAudits(Struct):
     # One more than the highest participant index at that reveal.
     probe_modulus: int = 1
 
-    # Version 2. Only the two newest rounds keep their decks.
-    deck: Deck | None = None
-    # By host index: the number of headers that its slot has accepted.
-    header_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
-    # The hosts whose contributions await their sample draw.
-    undrawn_hosts: dict[ParticipantIndex, None] = field(default_factory=dict)
-    withdrawn: dict[ContributionId, WithdrawnAssignments] = field(default_factory=dict)
+    # Version 2. Only the two newest rounds keep theirs.
+    allocation: Allocation | None = None
+    # By host index: the number of contributions that have left its slot.
+    removal_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
+
+    def count_members(self, row_set: RowSet) -> int:
+        return self.rows.count_members(row_set)
+
+    def list_members(self, row_set: RowSet) -> Integers:
+        """Return the round's rows in `row_set`, in order of insertion."""
+        if not self.count_members(row_set):
+            return np.zeros(0, np.int64)
+        return self.rows.table.list_members(row_set, self.rows.round_number)
+
+    def list_hosts(self, row_set: RowSet) -> list[ParticipantIndex]:
+        table = self.rows.table
+        return table.list_indexes(table.contributions["host"][self.list_members(row_set)])
 
 
 class AuditorPool(Struct):
@@ -206,10 +94,9 @@ class AuditorPool(Struct):
     established_size: int = 0
     weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
-    # For the newest deck: each key's share by weight, its cards before the cap, and its draws.
+    # For the newest allocation: each key's share by weight, and its positions before the cap.
     target_shares: dict[ParticipantIndex, int] = field(default_factory=dict)
     balances: dict[ParticipantIndex, int] = field(default_factory=dict)
-    dealt_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
 class DisprovedPass(Struct, frozen=True):
@@ -247,10 +134,7 @@ class AuditState(Struct):
     beacon_commitment: Digest
     beacon_value: Digest
     beacon_position: int = 0
-    # By contribution id. Other modules use it and `queues` only through the methods below.
-    pending: dict[ContributionId, Audit] = field(default_factory=dict)
-    # Audits that have passed and await the beacon's decision about a repeat.
-    undrawn_repeats: dict[ContributionId, Audit] = field(default_factory=dict)
+    table: Table = field(default_factory=Table)
 
     # Version 1. By the index of each live, active auditor. See `AuditCapacity`.
     capacities: dict[ParticipantIndex, int] = field(default_factory=dict)
@@ -263,10 +147,6 @@ class AuditState(Struct):
     renewal_index: int = 0
     block_draw_count: int = 0
     pool: AuditorPool = field(default_factory=AuditorPool)
-    # The ids of the pending audits that need one more auditor.
-    unassigned_ids: dict[ContributionId, None] = field(default_factory=dict)
-    # By auditor index: the ids of the pending audits that are assigned to it.
-    queues: dict[ParticipantIndex, dict[ContributionId, None]] = field(default_factory=dict)
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
     rechecked_hosts: dict[RoundNumber, list[ParticipantIndex]] = field(default_factory=dict)
@@ -287,8 +167,16 @@ class AuditState(Struct):
     voided_final_passes: list[tuple[Slot, ParticipantIndex]] = field(default_factory=list)
 
     @property
+    def pending(self) -> Mapping[ContributionId, Audit]:
+        return AuditSet(self.table, RowSet.PENDING)
+
+    @property
+    def queues(self) -> AuditQueues:
+        return AuditQueues(self.table)
+
+    @property
     def pending_count(self) -> int:
-        return len(self.pending)
+        return self.table.count_members(RowSet.PENDING)
 
     def has_audit(self, contribution_id: ContributionId) -> bool:
         return contribution_id in self.pending
@@ -299,38 +187,9 @@ class AuditState(Struct):
     def get_audit(self, contribution_id: ContributionId) -> Audit:
         return self.pending[contribution_id]
 
-    def get_pending_ids(self) -> KeysView[ContributionId]:
-        return self.pending.keys()
-
     def iterate_audits(self) -> Collection[Audit]:
         """Return the pending audits, oldest first."""
         return self.pending.values()
-
-    def add_audit(self, audit: Audit) -> Audit:
-        self.pending[audit.contribution_id] = audit
-        return audit
-
-    def remove_audit(self, contribution_id: ContributionId) -> Audit | None:
-        return self.pending.pop(contribution_id, None)
-
-    def get_queue(self, auditor_index: ParticipantIndex) -> Collection[ContributionId]:
-        """Return the ids of the auditor's pending audits, in order of assignment."""
-        return self.queues.get(auditor_index, ())
-
-    def get_queues(self) -> Mapping[ParticipantIndex, Collection[ContributionId]]:
-        return self.queues
-
-    def iterate_queue(self, auditor_index: ParticipantIndex) -> Iterator[Audit]:
-        return map(self.pending.__getitem__, self.queues.get(auditor_index, ()))
-
-    def enqueue_audit(self, auditor_index: ParticipantIndex, key: ContributionId) -> None:
-        self.queues.setdefault(auditor_index, {})[key] = None
-
-    def dequeue_audit(self, auditor_index: ParticipantIndex, key: ContributionId) -> None:
-        queue = self.queues[auditor_index]
-        del queue[key]
-        if not queue:
-            del self.queues[auditor_index]
 
     def get_probation_status(self, index: ParticipantIndex) -> ProbationStatus:
         probation = self.probations.get(index)
@@ -342,4 +201,6 @@ class AuditState(Struct):
 
 def create_audit_state(manifest: Manifest) -> AuditState:
     policy, commitment = manifest.policy, manifest.beacon_commitment
-    return AuditState(policy.audit, commitment, commitment)
+    audits = AuditState(policy.audit, commitment, commitment)
+    audits.table.totals["draws_at_acceptance"][0] = manifest.rules.draws_at_acceptance
+    return audits

@@ -1,80 +1,100 @@
 """Predicts when each contribution will first be re-executed, from its auditors' queues."""
 
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+import numpy as np
 
 from roundledger.ledger.audits.duties import rank_repeat
-from roundledger.ledger.state import LedgerState
-from roundledger.planning.audits.weights import Device
-from roundledger.protocol.identifiers import ContributionId, ParticipantIndex
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.compilation import kernel
+from roundledger.ledger.table.layout import MISSING, Floats, Integers, Mask
+from roundledger.planning.audits.queues import QueuedAudits
+from roundledger.planning.audits.weights import Devices
+from roundledger.planning.samples import extend_array
 
 # In round lengths: the delivery of a task and of its answer.
 TRANSFER_DELAY = 0.03
 # An auditor is overdue once a job has taken this multiple of its time, and this share of a round.
 OVERDUE_FACTOR, OVERDUE_DELAY = 1.15, 0.05
 
-# The round as which an audit ranks, the time of its assignment and its contribution.
-_Job = tuple[float, int, ContributionId]
+
+def select_filled_hosts(round_: Round) -> Mask:
+    """Return, by participant row, whether its slot of `round_` is filled."""
+    is_filled = np.zeros(len(round_.table.participants), bool)
+    is_filled[round_.table.contributions["host"][round_.list_rows()]] = True
+    return is_filled
+
+
+@kernel
+def _run_queues(
+    auditors: Integers,
+    arrivals_ms: Floats,
+    follows_slot: Mask,
+    starts_ms: Floats,
+    executions_ms: Floats,
+    min_ends_ms: Floats,
+    opened_ms: int,
+    ends_ms: Floats,
+) -> None:
+    """The first three and the last are by job, in order of execution. The others are by auditor.
+
+    An auditor's prediction stops at its first job that is overdue.
+    """
+    current, end_ms, is_slot_done, is_overdue = MISSING, 0.0, False, False
+    for offset, auditor in enumerate(auditors):
+        if auditor != current:
+            current, end_ms, is_slot_done, is_overdue = auditor, starts_ms[auditor], False, False
+        if follows_slot[offset] and not is_slot_done:
+            end_ms, is_slot_done = max(end_ms, opened_ms) + executions_ms[auditor], True
+            is_overdue |= end_ms < min_ends_ms[auditor]
+        end_ms = max(end_ms, arrivals_ms[offset]) + executions_ms[auditor]
+        is_overdue |= end_ms < min_ends_ms[auditor]
+        ends_ms[offset] = np.inf if is_overdue else end_ms
 
 
 class AnswerPredictor:
-    def __init__(
-        self, state: LedgerState, get_device: Callable[[ParticipantIndex], Device]
-    ) -> None:
+    def __init__(self, state: LedgerState) -> None:
         self._state = state
-        self._get_device = get_device
-        self._acceptance_times_ms: dict[ParticipantIndex, int] = {}
+        # By participant row.
+        self._acceptance_times_ms = np.zeros(0)
 
-    def record_acceptance(self, executor_index: ParticipantIndex, time_ms: int) -> None:
-        self._acceptance_times_ms[executor_index] = time_ms
+    def record_acceptances(self, executors: Integers, time_ms: int) -> None:
+        count = len(self._state.table.participants)
+        self._acceptance_times_ms = extend_array(self._acceptance_times_ms, count)
+        self._acceptance_times_ms[executors] = time_ms
 
     def predict_answers(
-        self, contribution_ids: Collection[ContributionId], time_ms: int
-    ) -> dict[ContributionId, float]:
-        """Return the time of each first answer. One whose auditors are all overdue is left out.
+        self, rows: Integers, queued: QueuedAudits, devices: Devices, time_ms: int
+    ) -> Floats:
+        """Return the time of each first answer, or infinity if its auditors are all overdue.
 
-        `contribution_ids` are all unanswered first audits, because those delay each other.
+        `rows` are all unanswered first audits, because those delay each other. `devices` are those
+        of all participants.
         """
-        queues = defaultdict[ParticipantIndex, list[_Job]](list)
-        for key in contribution_ids:
-            audit = self._state.audits.get_audit(key)
-            round_number = audit.round_number
-            for index, assignment in audit.assignments.items():
-                queues[index].append((round_number, assignment.assigned_ms, key))
-        answer_times_ms: dict[ContributionId, float] = {}
-        for index, jobs in queues.items():
-            jobs += self._iterate_repeats(index, contribution_ids)
-            for key, end_ms in self._iterate_end_times(index, sorted(jobs), time_ms):
-                answer_times_ms[key] = min(end_ms, answer_times_ms.get(key, end_ms))
-        return answer_times_ms
-
-    def _iterate_repeats(
-        self, index: ParticipantIndex, unanswered_ids: Collection[ContributionId]
-    ) -> Iterator[_Job]:
-        audits = self._state.audits
-        for key in audits.get_queue(index):
-            audit = audits.get_audit(key)
-            assignment = audit.assignments[index]
-            if key not in unanswered_ids and audit.is_required and assignment.is_counted:
-                yield rank_repeat(self._state, audit.round_number), assignment.assigned_ms, key
-
-    def _iterate_end_times(
-        self, index: ParticipantIndex, jobs: list[_Job], time_ms: int
-    ) -> Iterator[tuple[ContributionId, float]]:
-        """Start at the auditor's latest result, and stop at a job that is overdue."""
-        state, device = self._state, self._get_device(index)
-        round_ms, newest = state.policy.round_ms, state.rounds[state.last_opened_round]
-        execution_ms = device.duty * round_ms
-        min_end_ms = time_ms - (OVERDUE_FACTOR - 1) * execution_ms - OVERDUE_DELAY * round_ms
-        has_slot = device.is_host and not newest.is_sealed and not newest.has_contribution(index)
-        answer_ms = state.participants[index].audits.answer_ms or 0
-        end_ms: float = max(answer_ms, self._acceptance_times_ms.get(index, 0))
-        for round_number, assigned_ms, key in jobs:
-            if has_slot and round_number >= newest.round_number:
-                has_slot, end_ms = False, max(end_ms, newest.opened_ms) + execution_ms
-                if end_ms < min_end_ms:
-                    return
-            end_ms = max(end_ms, assigned_ms + TRANSFER_DELAY * round_ms) + execution_ms
-            if end_ms < min_end_ms:
-                return
-            yield key, end_ms
+        state, table, round_ms = self._state, self._state.table, self._state.policy.round_ms
+        newest, count = state.rounds[state.last_opened_round], len(table.participants)
+        offsets_by_row = np.full(len(table.headers), MISSING)
+        offsets_by_row[rows] = np.arange(len(rows))
+        offsets, assigned_ms = offsets_by_row[queued.rows], queued.assignments["time_ms"]
+        repeat_ranks = np.array([rank_repeat(state, number) for number in state.rounds])
+        repeat_ranks = repeat_ranks[queued.round_numbers - state.final_round - 1]
+        ranks = np.where(offsets != MISSING, queued.round_numbers, repeat_ranks)
+        jobs = np.lexsort((queued.rows, assigned_ms, ranks, queued.auditors))
+        jobs = jobs[((offsets != MISSING) | queued.is_awaited)[jobs]]
+        auditors, executions_ms = queued.auditors[jobs], devices.duties * round_ms
+        has_slot = devices.is_host & ~select_filled_hosts(newest) & (not newest.is_sealed)
+        acceptances_ms, ends_ms = (
+            extend_array(self._acceptance_times_ms, count),
+            np.zeros(len(jobs)),
+        )
+        _run_queues(
+            auditors,
+            assigned_ms[jobs] + TRANSFER_DELAY * round_ms,
+            has_slot[auditors] & (ranks[jobs] >= newest.round_number),
+            np.maximum(table.participants["answer_ms"], acceptances_ms[:count]),
+            executions_ms,
+            time_ms - (OVERDUE_FACTOR - 1) * executions_ms - OVERDUE_DELAY * round_ms,
+            newest.opened_ms,
+            ends_ms,
+        )
+        answer_times_ms = np.full(len(rows) + 1, np.inf)  # The repeats go to the last element.
+        np.minimum.at(answer_times_ms, offsets[jobs], ends_ms)
+        return answer_times_ms[:-1]

@@ -4,9 +4,12 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from functools import partial
 
-from roundledger.ledger.audits.dealer import compute_beacon_value
-from roundledger.ledger.audits.state import AuditPhase
+import numpy as np
+
+from roundledger.ledger.audits.round_secrets import compute_beacon_value
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.layout import AuditPhase, Integers
+from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.throughput import AuditThroughput
 from roundledger.planning.intervals import compute_batching_ms
@@ -30,10 +33,10 @@ HOSTS_PER_DELAY_MS = 24
 
 def find_abandoned_dispute(round_: Round) -> Blocker | None:
     """The ledger lets a dispute hold only the rounds in which its accused still takes part."""
-    for item in round_.abandoned.values():
-        if item.audits.phase is AuditPhase.DISPUTED:
-            accused, number = item.header.executor_index, round_.round_number
-            return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
+    rows, phases = round_.table.convert_ids(round_.abandoned), round_.table.contributions["phase"]
+    for row in rows[phases[rows] == AuditPhase.DISPUTED.value]:
+        accused, number = get_contribution(round_.table, row).executor_index, round_.round_number
+        return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
     return None
 
 
@@ -113,9 +116,10 @@ class AuditPlanner(ABC):
     @abstractmethod
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...
 
-    def _limit_capacities(self, time_ms: int) -> dict[ParticipantIndex, int]:
-        declared = {index: max(values) for index, values in self._capacities.items()}
-        return self._throughput.limit_capacities(declared, time_ms)
+    def _limit_capacities(self, time_ms: int) -> Integers:
+        """In the order of `_capacities`."""
+        declared = np.fromiter(map(max, self._capacities.values()), np.int64)
+        return self._throughput.limit_capacities(self._capacities, declared, time_ms)
 
 
 def describe_depleted_pool(ready_count: int, fleet_size: int) -> Blocker:

@@ -3,27 +3,39 @@
 The leader chooses these auditors, so their passes never count. Their challenges do.
 """
 
-import heapq
-from collections import Counter
 from collections.abc import Iterator, Set
-from dataclasses import dataclass
-from itertools import islice, takewhile
+from itertools import islice
+from typing import NamedTuple
 
-from roundledger.ledger.audits.dealer import Dealer, build_draw
+import numpy as np
+
+from roundledger.ledger.audits.draw_generator import DrawGenerator
+from roundledger.ledger.audits.draw_inputs import build_draws
 from roundledger.ledger.audits.draws import can_assign
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
-from roundledger.ledger.audits.state import AuditPhase
-from roundledger.ledger.state import Contribution, LedgerState, Round
-from roundledger.planning.audits.answer_times import TRANSFER_DELAY, AnswerPredictor
-from roundledger.planning.audits.auditors import AuditorTracker
-from roundledger.planning.audits.weights import Device
-from roundledger.protocol.draws import Draw, DrawKind
-from roundledger.protocol.identifiers import (
-    ContributionId,
-    ParticipantIndex,
-    RoundNumber,
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.layout import (
+    MISSING,
+    AuditPhase,
+    Floats,
+    Integers,
+    KindCode,
+    Location,
+    Mask,
+    RowSet,
 )
+from roundledger.ledger.table.views import KINDS
+from roundledger.planning.audits.answer_times import (
+    TRANSFER_DELAY,
+    AnswerPredictor,
+    select_filled_hosts,
+)
+from roundledger.planning.audits.devices import DeviceEstimator
+from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
+from roundledger.planning.audits.weights import Devices
+from roundledger.protocol.draws import Draw
+from roundledger.protocol.identifiers import ContributionId, ParticipantIndex, RoundNumber
 
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
@@ -44,231 +56,253 @@ MAX_AUDITS_PER_SECOND = 250
 MAX_TRIAL_COUNT = 8
 
 
-@dataclass(slots=True)
-class _Unanswered:
-    contribution: Contribution
-    duplicate_count: int = 0
+class _Choice(NamedTuple):
+    row: int
+    kind: KindCode
+    auditor: int
 
 
-def _drop_leading(indexes: list[ParticipantIndex], taken: Set[ParticipantIndex]) -> None:
-    """Remove those of `taken` from the part of `indexes` that one contribution tries."""
-    while not taken.isdisjoint(leading := indexes[:MAX_TRIAL_COUNT]):
-        indexes[:MAX_TRIAL_COUNT] = [index for index in leading if index not in taken]
+def _drop_leading(auditors: list[int], taken: Set[int]) -> None:
+    """Remove those of `taken` from the part of `auditors` that one contribution tries."""
+    while not taken.isdisjoint(leading := auditors[:MAX_TRIAL_COUNT]):
+        auditors[:MAX_TRIAL_COUNT] = [auditor for auditor in leading if auditor not in taken]
 
 
 class IdleWork:
+    """Variables named `auditor` are participant rows."""
+
     def __init__(
         self,
         state: LedgerState,
-        dealer: Dealer,
-        tracker: AuditorTracker,
+        generator: DrawGenerator,
+        estimator: DeviceEstimator,
         live_indexes: Set[ParticipantIndex],
     ) -> None:
         self._state = state
-        self._dealer = dealer
-        self._tracker = tracker
+        self._generator = generator
+        self._estimator = estimator
         self._live_indexes = live_indexes
-        self._predictor = AnswerPredictor(state, self._get_device)
-        self._unanswered: dict[ContributionId, _Unanswered] = {}
-        # A heap of (secret number, round number, host index) of contributions with one pass.
-        self._unrepeated: list[tuple[int, RoundNumber, ParticipantIndex]] = []
+        self._predictor = AnswerPredictor(state)
+        # The number of duplicates of each.
+        self._unanswered: dict[ContributionId, int] = {}
+        # Parts of two arrays: the ids of contributions with one pass, and their secret numbers.
+        self._unrepeated: list[tuple[Integers, Integers]] = []
         self._last_plan_ms = state.time_ms
         # These are renewed for each round, and once per round length while none opens.
         self._period = (0, 0)
-        # By auditor index, fastest first.
-        self._devices: dict[ParticipantIndex, Device] = {}
-        self._spare_counts: Counter[int] = Counter()
+        # The measured auditors, fastest first. The next two are by participant row.
+        self._ranking = np.zeros(0, np.int64)
+        self._devices = Devices(np.zeros(0), np.zeros(0, bool))
+        self._spare_counts = np.zeros(0, np.int64)
         # The keys that may host, and have shown no speed although they had a round for it.
-        self._idle_hosts: list[ParticipantIndex] = []
+        self._idle_hosts = np.zeros(0, np.int64)
 
-    def add_unanswered(self, contribution: Contribution, time_ms: int) -> None:
-        self._predictor.record_acceptance(contribution.header.executor_index, time_ms)
-        if self._is_enabled(contribution):
-            self._unanswered[contribution.contribution_id] = _Unanswered(contribution)
+    def add_unanswered(self, rows: Integers, time_ms: int) -> None:
+        table = self._state.table
+        self._predictor.record_acceptances(table.contributions["executor"][rows], time_ms)
+        self._unanswered |= dict.fromkeys(table.list_ids(self._select_enabled(rows, True)), 0)
 
-    def add_unrepeated(self, contribution: Contribution) -> None:
+    def add_unrepeated(self, rows: Integers) -> None:
         """In a sampled round, idle capacity is better spent on unaudited contributions."""
-        round_ = self._state.rounds[contribution.header.slot.round_number]
-        if self._is_enabled(contribution) and is_fully_audited(self._state, round_):
-            slot, number = (
-                contribution.header.slot,
-                self._dealer.compute_number("spare", contribution),
-            )
-            heapq.heappush(self._unrepeated, (number, slot.round_number, slot.host_index))
+        if len(rows := self._select_enabled(rows, includes_sampled=False)):
+            # Halved, so that they fit a signed array.
+            numbers = (self._generator.compute_numbers("spare", rows) // 2).astype(np.int64)
+            self._unrepeated.append((rows + self._state.table.first_id, numbers))
 
     def clear_spare_order(self) -> None:
         self._unrepeated.clear()
 
     def plan_draws(self, time_ms: int, busy_indexes: Set[ParticipantIndex]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
-        state, elapsed_ms = self._state, time_ms - self._last_plan_ms
+        state, table, elapsed_ms = self._state, self._state.table, time_ms - self._last_plan_ms
         interval_ms = max(
-            PLANNING_INTERVAL * state.policy.round_ms, len(self._devices) / AUDITORS_PER_PLANNING_MS
+            PLANNING_INTERVAL * state.policy.round_ms, len(self._ranking) / AUDITORS_PER_PLANNING_MS
         )
         if elapsed_ms < interval_ms or not state.rounds:
             return []
         self._last_plan_ms = time_ms
         self._start_period(time_ms)
-        available = [
-            index
-            for index in self._devices
-            if index not in busy_indexes and self._is_available(index)
-        ]
+        # An available auditor has no audit that is more urgent than a spare.
+        queued = list_queued_audits(table)
+        is_urgent = queued.is_required & (queued.assignments["kind"] != KindCode.SPARE.value)
+        is_available = table.participants["is_ready"] & (queued.count_by_auditor(is_urgent) == 0)
+        is_available &= table.select_participants(self._live_indexes)
+        is_available &= ~table.select_participants(busy_indexes)
         max_count = 1 + MAX_AUDITS_PER_SECOND * elapsed_ms // 1000
-        draws = list(islice(self._iterate_duplicates(time_ms, available), max_count))
-        taken = {draw.auditor_indexes[0] for draw in draws}
-        available = [index for index in available if index not in taken]
+        choices = list(islice(self._iterate_duplicates(time_ms, queued, is_available), max_count))
+        is_available[[choice.auditor for choice in choices]] = False
         # During a re-derivation, idle hosts are needed as substitutes.
         if state.head_round + 1 >= state.last_opened_round:
-            draws += islice(self._iterate_spares(available), max_count - len(draws))
-        return draws + list(self._iterate_probes())
+            choices += self._list_spares(is_available, max_count - len(choices))
+        if not (choices := choices + list(self._iterate_probes())):
+            return []
+        rows, kinds, auditors = zip(*choices, strict=True)
+        indexes = list(zip(table.list_indexes(np.array(auditors)), strict=True))
+        return build_draws(table, np.array(rows), [KINDS[kind] for kind in kinds], indexes)
 
-    def _get_device(self, auditor_index: ParticipantIndex) -> Device:
-        return self._devices.get(auditor_index) or self._tracker.estimate_device(auditor_index)
-
-    def _is_enabled(self, contribution: Contribution) -> bool:
-        return self._state.rounds[contribution.header.slot.round_number].audits.policy.best_effort
+    def _select_enabled(self, rows: Integers, includes_sampled: bool) -> Integers:
+        state = self._state
+        is_enabled = [
+            round_.audits.policy.best_effort
+            and (includes_sampled or is_fully_audited(state, round_))
+            for round_ in state.rounds.values()
+        ]
+        offsets = state.table.contributions["round_number"][rows] - state.final_round - 1
+        return rows.compress(np.array(is_enabled, bool)[offsets])
 
     def _start_period(self, time_ms: int) -> None:
         state, newest = self._state, self._state.rounds[self._state.last_opened_round]
         period = newest.round_number, (time_ms - newest.opened_ms) // state.policy.round_ms
         if period == self._period:
             return
-        self._period, self._spare_counts = period, Counter()
-        measured = filter(self._tracker.is_measured, state.audits.pool.ready)
-        ranking = sorted((self._tracker.estimate_device(index), index) for index in measured)
-        self._devices = {index: device for device, index in ranking}
+        table, participants = state.table, state.table.participants
+        everyone = np.arange(len(participants))
+        self._period, self._spare_counts = period, np.zeros_like(everyone)
+        self._devices = duties, is_host = self._estimator.estimate_devices(everyone)
+        is_measured = self._estimator.select_measured(everyone)
+        ranking = np.lexsort((participants["participant_index"], is_host, duties))
+        self._ranking = ranking[(participants["is_ready"] & is_measured)[ranking]]
         seal_index = newest.base.commit.seal_index if newest.base.commit else 0
-        self._idle_hosts = sorted(
+        unmeasured = table.list_indexes(everyone[participants["is_ready"] & ~is_measured])
+        self._idle_hosts = table.find_participants(
             index
-            for index in state.active_hosts.intersection(state.audits.pool.ready)
+            for index in sorted(state.active_hosts.intersection(unmeasured))
             if not state.audits.pool.weights.get(index)
-            and index not in self._devices
             and state.participants[index].enroll_index < seal_index
         )
-        self._unrepeated = sorted(item for item in self._unrepeated if item[1] > state.final_round)
-        self._drop_answered()
+        self._unrepeated = [self._join_unrepeated()]
+        self._list_unanswered()
 
-    def _drop_answered(self) -> None:
-        has_audit = self._state.audits.has_audit
-        self._unanswered = {
-            key: item
-            for key, item in self._unanswered.items()
-            if has_audit(key)
-            and item.contribution.audits.phase is AuditPhase.PENDING
-            and not item.contribution.audits.uncounted_indexes
-        }
+    def _join_unrepeated(self) -> tuple[Integers, Integers]:
+        empty = np.zeros(0, np.int64)
+        ids, numbers = map(np.concatenate, zip((empty, empty), *self._unrepeated, strict=True))
+        is_held = ids >= self._state.table.first_id
+        return ids[is_held], numbers[is_held]
 
-    def _is_available(self, auditor_index: ParticipantIndex) -> bool:
-        """Return whether the auditor has no audit that is more urgent than a spare."""
-        audits = self._state.audits
-        for contribution_id in audits.get_queue(auditor_index):
-            audit = audits.get_audit(contribution_id)
-            if audit.is_required and audit.assignments[auditor_index].kind is not DrawKind.SPARE:
-                return False
-        return auditor_index in self._live_indexes and auditor_index in audits.pool.ready
+    def _list_unanswered(self) -> Integers:
+        """Also forget the others."""
+        table = self._state.table
+        rows = table.find_rows(np.fromiter(self._unanswered, np.int64))
+        rows = rows[rows != MISSING]
+        is_pending = table.contributions["phase"][rows] == AuditPhase.PENDING.value
+        rows = rows[is_pending & (table.arrays.orders[RowSet.PENDING.value, rows] != 0)]
+        rows = rows[select_unanswered(table, rows)]
+        self._unanswered = {key: self._unanswered[key] for key in table.list_ids(rows)}
+        return np.asarray(rows)
 
-    def _has_slot(self, auditor_index: ParticipantIndex, round_: Round) -> bool:
-        """Return whether the auditor is absent from `round_`, or computes its own slot first."""
-        return self._devices[auditor_index].is_host and not round_.has_contribution(auditor_index)
+    def _list_without_slot(self, auditors: Integers, round_number: int) -> Integers:
+        """Leave out the hosts that are absent from the round, or compute their own slot first."""
+        is_filled = select_filled_hosts(self._state.rounds[RoundNumber(round_number)])
+        return auditors[~self._devices.is_host[auditors] | is_filled[auditors]]
 
-    def _take_auditor(
-        self, contribution: Contribution, kind: DrawKind, indexes: list[ParticipantIndex]
-    ) -> Draw | None:
-        for rank, index in enumerate(indexes[:MAX_TRIAL_COUNT]):
-            if can_assign(self._state, contribution, kind, index):
-                return build_draw(self._state, contribution, kind, indexes.pop(rank))
+    def _take_auditor(self, row: int, kind: KindCode, auditors: list[int]) -> _Choice | None:
+        for rank, auditor in enumerate(auditors[:MAX_TRIAL_COUNT]):
+            if can_assign(self._state.table.arrays, row, kind.value, auditor, False):
+                return _Choice(row, kind, auditors.pop(rank))
         return None
 
+    def _predict_answers(self, rows: Integers, queued: QueuedAudits, time_ms: int) -> Floats:
+        """A ranked auditor keeps the estimate from the start of the period."""
+        devices = self._estimator.estimate_devices(np.arange(queued.participant_count))
+        devices.duties[self._ranking] = self._devices.duties[self._ranking]
+        devices.is_host[self._ranking] = self._devices.is_host[self._ranking]
+        times_ms = self._predictor.predict_answers(rows, queued, devices, time_ms)
+        overdue_answer_ms = time_ms + OVERDUE_ANSWER_DELAY * self._state.policy.round_ms
+        return np.where(times_ms == np.inf, overdue_answer_ms, times_ms)
+
     def _iterate_duplicates(
-        self, time_ms: int, available: list[ParticipantIndex]
-    ) -> Iterator[Draw]:
+        self, time_ms: int, queued: QueuedAudits, is_available: Mask
+    ) -> Iterator[_Choice]:
         """Give the fastest auditors the audits whose answers are expected to cost most.
 
         A fake costs nothing if its verdict precedes the seal, or else as long as that takes.
         """
-        state, round_ms = self._state, self._state.policy.round_ms
-        fast = [index for index in available if self._devices[index].is_fast]
-        if not fast:
+        state, table, round_ms = self._state, self._state.table, self._state.policy.round_ms
+        fast = self._ranking[is_available[self._ranking] & self._devices.is_fast[self._ranking]]
+        if not (len(fast) and len(rows := self._list_unanswered())):
             return
-        self._drop_answered()
-        answer_times_ms = self._predictor.predict_answers(self._unanswered, time_ms)
-        overdue_answer_ms = time_ms + OVERDUE_ANSWER_DELAY * round_ms
-
-        def compute_gain_ms(key: ContributionId, auditor_index: ParticipantIndex) -> float:
-            round_ = state.rounds[state.audits.get_audit(key).round_number]
-            harmless_ms = round_.deadline_ms - VERDICT_DELAY * round_ms
-            delay_ms = (self._devices[auditor_index].duty + TRANSFER_DELAY) * round_ms
-            answer_ms = answer_times_ms.get(key, overdue_answer_ms)
-            return answer_ms - max(time_ms + delay_ms, harmless_ms)
-
-        # By round number. These hosts can start such an audit at once, unless they are taken.
-        candidates: dict[int, list[ParticipantIndex]] = {}
-        taken: set[ParticipantIndex] = set()
+        answers_ms, items = (
+            self._predict_answers(rows, queued, time_ms),
+            table.contributions.take(rows),
+        )
+        deadlines_ms = np.array([round_.deadline_ms for round_ in state.rounds.values()])
+        harmless_ms = (
+            deadlines_ms[items["round_number"] - state.final_round - 1] - VERDICT_DELAY * round_ms
+        )
+        finishes_ms = time_ms + (self._devices.duties + TRANSFER_DELAY) * round_ms
+        gains_ms = answers_ms - np.maximum(finishes_ms[fast[0]], harmless_ms)
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
-        assigned_ids = (key for key in self._unanswered if state.audits.get_audit(key).assignments)
-        ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in assigned_ids)
-        for _, key in takewhile(lambda pair: -pair[0] >= MIN_GAIN * round_ms, ranking):
-            item = self._unanswered[key]
-            header = item.contribution.signed_header.body
-            round_ = state.rounds[number := header.slot.round_number]
+        is_worthwhile = (gains_ms >= MIN_GAIN * round_ms) & np.isin(rows, queued.rows)
+        is_worthwhile &= items["location"] == Location.SLOT.value
+        order = np.lexsort((rows, -gains_ms))
+        columns = rows, items["round_number"], answers_ms, harmless_ms
+        # By round number. These hosts can start such an audit at once, unless they are taken.
+        candidates: dict[int, list[int]] = {}
+        taken: set[int] = set()
+        ranking = (column[order[is_worthwhile[order]]].tolist() for column in columns)
+        for row, number, answer_ms, limit_ms in zip(*ranking, strict=True):
             if number not in candidates:
-                candidates[number] = [index for index in fast if not self._has_slot(index, round_)]
-            _drop_leading(indexes := candidates[number], taken)
-            if not indexes or item.duplicate_count == MAX_DUPLICATE_COUNT:
+                candidates[number] = self._list_without_slot(fast, number).tolist()
+            _drop_leading(auditors := candidates[number], taken)
+            if not auditors or self._unanswered[key := table.first_id + row] == MAX_DUPLICATE_COUNT:
                 continue
-            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices[indexes[0]].duty)
-            gain_ms = compute_gain_ms(key, indexes[0])
-            if gain_ms < min_gain * round_ms or not state.find_contribution(header):
+            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices.duties.item(auditors[0]))
+            if answer_ms - max(finishes_ms.item(auditors[0]), limit_ms) < min_gain * round_ms:
                 continue
-            if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
-                taken.update(draw.auditor_indexes)
-                item.duplicate_count += 1
-                yield draw
+            if choice := self._take_auditor(row, KindCode.DUPLICATE, auditors):
+                taken.add(choice.auditor)
+                self._unanswered[key] += 1
+                yield choice
 
-    def _iterate_spares(self, available: list[ParticipantIndex]) -> Iterator[Draw]:
-        """A key gets no more than the deck would allow it, so that colluders cannot absorb them."""
-        state, counts = self._state, self._spare_counts
+    def _list_spares(self, is_available: Mask, max_count: int) -> list[_Choice]:
+        """A key gets no more than its share would allow, so that colluders cannot absorb them."""
+        state, table, counts = self._state, self._state.table, self._spare_counts
         host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
-        max_count = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
-        idle = [
-            i for i in available if not state.audits.get_queue(i) and counts[i] < max(1, max_count)
+        key_limit = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
+        is_idle = is_available & (table.participants["start"] == table.participants["stop"])
+        idle = self._ranking[is_idle[self._ranking]]
+        idle = idle[
+            (counts[idle] < max(1, key_limit)) & (self._devices.duties[idle] <= MAX_SPARE_DUTY)
         ]
-        if not (newest := state.rounds[state.last_opened_round]).has_roster:
-            idle = [index for index in idle if not self._has_slot(index, newest)]
-        idle = [index for index in idle if self._devices[index].duty <= MAX_SPARE_DUTY]
-        idle.sort(key=counts.__getitem__)
-        while idle and self._unrepeated:
-            _, round_number, host_index = heapq.heappop(self._unrepeated)
-            round_ = state.rounds.get(round_number)
-            contribution = round_.find_contribution(host_index) if round_ else None
-            if contribution and (draw := self._take_auditor(contribution, DrawKind.SPARE, idle)):
-                counts.update(draw.auditor_indexes)
-                yield draw
+        if not state.rounds[state.last_opened_round].has_roster:
+            idle = self._list_without_slot(idle, state.last_opened_round)
+        if not (len(idle) and self._unrepeated):
+            return []
+        auditors, (ids, numbers) = (
+            idle[counts[idle].argsort(kind="stable")].tolist(),
+            self._join_unrepeated(),
+        )
+        order, choices, used_count = numbers.argsort(), list[_Choice](), 0
+        while auditors and len(choices) < max_count and used_count < len(order):
+            row, used_count = ids.item(order[used_count]) - table.first_id, used_count + 1
+            is_filled = table.columns["location"][row] == Location.SLOT
+            if is_filled and (choice := self._take_auditor(row, KindCode.SPARE, auditors)):
+                counts[choice.auditor] += 1
+                choices.append(choice)
+        self._unrepeated = [(ids[order[used_count:]], numbers[order[used_count:]])]
+        return choices
 
-    def _iterate_probes(self) -> Iterator[Draw]:
+    def _iterate_probes(self) -> Iterator[_Choice]:
         """Keep one audit in the queue of each lapsed key, whose answer restores its weight.
 
         A key that may host and only audits gets its first weight in the same way.
         """
-        state, pool = self._state, self._state.audits.pool
-        unmeasured = (i for i in self._idle_hosts if not self._tracker.is_measured(i))
-        candidates = dict.fromkeys((*pool.lapsed, *unmeasured))
-        indexes = [i for i in candidates if i in pool.online and not state.audits.get_queue(i)]
+        state, table, pool = self._state, self._state.table, self._state.audits.pool
+        unmeasured = self._idle_hosts[~self._estimator.select_measured(self._idle_hosts)]
+        indexes = [
+            index
+            for index in dict.fromkeys((*pool.lapsed, *table.list_indexes(unmeasured)))
+            if index in pool.online
+            and not (pool.lapsed.get(index) or state.audits.queues.get(index))
+        ]
         rounds = (round_ for round_ in reversed(state.rounds.values()) if round_.contribution_count)
         if not indexes or (round_ := next(rounds, None)) is None:
             return
-        contributions = list(round_.iterate_contributions())
+        rows = round_.list_rows().tolist()
         # A key may be barred from the whole newest round, and be the only one for an older audit.
-        waiting = [
-            state.get_audited_contribution(state.audits.get_audit(key))
-            for key in islice(state.audits.unassigned_ids, MAX_TRIAL_COUNT)
-        ]
+        waiting = table.list_members(RowSet.UNASSIGNED)[:MAX_TRIAL_COUNT].tolist()
         for index in indexes:
-            offsets = range(index, index + MAX_TRIAL_COUNT)
-            for contribution in [contributions[i % len(contributions)] for i in offsets] + waiting:
-                if not pool.lapsed.get(index) and can_assign(
-                    state, contribution, DrawKind.SPARE, index
-                ):
-                    yield build_draw(state, contribution, DrawKind.SPARE, index)
-                    break
+            auditors = [table.participant_rows[index]]
+            tried = [rows[offset % len(rows)] for offset in range(index, index + MAX_TRIAL_COUNT)]
+            choices = (self._take_auditor(row, KindCode.SPARE, auditors) for row in tried + waiting)
+            yield from islice(filter(None, choices), 1)

@@ -1,28 +1,26 @@
 """The coverage audits of a sampled run."""
 
-from collections import Counter
 from collections.abc import Iterator
 from functools import cached_property
 from operator import attrgetter
 
+import numpy as np
+
 from roundledger.ledger.audits.coverage import (
+    get_coverage_keys,
     is_coverage_due,
-    iterate_uncovered,
     list_unaudited_surplus,
+    list_uncovered,
+    select_uncovered,
 )
-from roundledger.ledger.audits.standing import iterate_lacking_coverage
+from roundledger.ledger.audits.standing import list_lacking_coverage
 from roundledger.ledger.state import Contribution, LedgerState, Round
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-)
+from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.ledger.table.views import get_contribution
+from roundledger.protocol.identifiers import ParticipantIndex
 
 # The queue length of the referee while the run has no auditor.
 REFEREE_AUDIT_CAPACITY = 64
-
-
-def _get_coverage_key(contribution: Contribution) -> tuple[int, bool]:
-    """A pass covers the earlier contributions with the same key."""
-    return contribution.header.executor_index, contribution.is_substituted
 
 
 class _LatestWork:
@@ -32,7 +30,7 @@ class _LatestWork:
         self._drawn_rounds = drawn_rounds
 
     def find_target(self, uncovered: Contribution) -> Contribution:
-        executor_index = uncovered.header.executor_index
+        executor_index = uncovered.executor_index
         if uncovered.is_substituted:
             latest = self._substituted_by_executor[executor_index]
         else:
@@ -43,7 +41,7 @@ class _LatestWork:
     @cached_property
     def _substituted_by_executor(self) -> dict[ParticipantIndex, Contribution]:
         return {
-            item.header.executor_index: item
+            item.executor_index: item
             for round_ in self._drawn_rounds
             for item in sorted(
                 round_.list_substituted_contributions(), key=attrgetter("accept_index")
@@ -51,13 +49,12 @@ class _LatestWork:
         }
 
 
-def _select_uncovered(
-    state: LedgerState, round_: Round, scans_passes: bool
-) -> Iterator[Contribution]:
+def _list_uncovered(state: LedgerState, round_: Round, scans_passes: bool) -> Integers:
     """The scan of all passes is costly, so it runs only where nothing else lacks coverage."""
-    if scans_passes and round_ is state.oldest_round and not any(iterate_uncovered(state, round_)):
-        return iterate_lacking_coverage(state, round_)
-    return iterate_uncovered(state, round_)
+    rows = list_uncovered(state, round_)
+    if scans_passes and round_ is state.oldest_round and not len(rows):
+        return list_lacking_coverage(state, round_)
+    return rows
 
 
 def iterate_coverage_targets(
@@ -68,33 +65,34 @@ def iterate_coverage_targets(
     Unless `scans_passes`, omit the work whose covering pass a rollback has dropped.
     """
     drawn_rounds = [round_ for round_ in state.rounds.values() if round_.audits.is_sample_drawn]
+    table, latest_work = state.table, _LatestWork(drawn_rounds)
+    required = table.contributions.take(required_rows := table.list_members(RowSet.REQUIRED))
     # By coverage key: the covered index that it reaches once the pending audits pass.
-    pending_coverage: Counter[tuple[int, bool]] = Counter()
-    pending_ids = set()
-    latest_work = _LatestWork(drawn_rounds)
+    pending_coverage = np.zeros((len(table.participants), 2), np.int64)
+    np.maximum.at(pending_coverage, get_coverage_keys(required), required["accept_index"])
+    pending_rows = set(required_rows.tolist())
+    accused = {dispute.header.executor_index for dispute in state.disputes}
 
-    def expect_pass(contribution: Contribution) -> None:
-        key = _get_coverage_key(contribution)
-        pending_coverage[key] = max(pending_coverage[key], contribution.accept_index)
-        pending_ids.add(contribution.contribution_id)
+    def get_coverage_key(contribution: Contribution) -> tuple[int, int]:
+        return table.columns["executor"][contribution.row], int(contribution.is_substituted)
 
     def add_target(contribution: Contribution) -> Contribution:
-        expect_pass(contribution)
+        key = get_coverage_key(contribution)
+        pending_coverage[key] = max(pending_coverage[key], contribution.accept_index)
+        pending_rows.add(contribution.row)
         return contribution
 
     def needs_audit(contribution: Contribution) -> bool:
-        is_accused = contribution.header.executor_index in accused
-        return not (is_accused or contribution.contribution_id in pending_ids)
+        return not (contribution.executor_index in accused or contribution.row in pending_rows)
 
-    for audit in state.audits.iterate_audits():
-        if audit.is_required:
-            expect_pass(state.get_audited_contribution(audit))
-    accused = {dispute.header.executor_index for dispute in state.disputes}
     for round_ in drawn_rounds:
         # Waiting would not let these audits cover more.
         yield from map(add_target, filter(needs_audit, list_unaudited_surplus(round_)))
         if not is_coverage_due(state, round_, time_ms):
             continue
-        for uncovered in filter(needs_audit, _select_uncovered(state, round_, scans_passes)):
-            if pending_coverage[_get_coverage_key(uncovered)] <= uncovered.accept_index:
-                yield add_target(latest_work.find_target(uncovered))
+        rows = select_uncovered(
+            table, _list_uncovered(state, round_, scans_passes), pending_coverage
+        )
+        for item in filter(needs_audit, (get_contribution(table, row) for row in rows)):
+            if pending_coverage[get_coverage_key(item)] <= item.accept_index:
+                yield add_target(latest_work.find_target(item))

@@ -1,8 +1,12 @@
 """Limits the capacity that an auditor declares to the throughput that it has shown."""
 
 from collections import Counter, deque
-from collections.abc import Mapping
+from collections.abc import Iterable
+from itertools import repeat
 
+import numpy as np
+
+from roundledger.ledger.table.layout import Integers
 from roundledger.protocol.entries import RecordPasses
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -17,25 +21,24 @@ class AuditThroughput:
 
     def __init__(self, round_ms: int) -> None:
         self.round_ms = round_ms
-        # (ledger time, auditor index), oldest first.
-        self._passes: deque[tuple[int, int]] = deque()
+        # (ledger time, auditor indexes), oldest first.
+        self._passes: deque[tuple[int, list[ParticipantIndex]]] = deque()
         self._pass_counts: Counter[int] = Counter()
 
     def record_passes(self, command: RecordPasses, time_ms: int) -> None:
         self._expire_passes(time_ms)
-        for signed_pass in command.passes:
-            self._passes.append((time_ms, signed_pass.body.auditor_index))
-            self._pass_counts[signed_pass.body.auditor_index] += 1
+        indexes = [signed_pass.body.auditor_index for signed_pass in command.passes]
+        self._passes.append((time_ms, indexes))
+        self._pass_counts.update(indexes)
 
     def limit_capacities(
-        self, capacities: Mapping[ParticipantIndex, int], time_ms: int
-    ) -> dict[ParticipantIndex, int]:
+        self, indexes: Iterable[ParticipantIndex], capacities: Integers, time_ms: int
+    ) -> Integers:
         self._expire_passes(time_ms)
-        return {
-            index: min(capacity, 1 + self._pass_counts[index] // PASSES_PER_QUEUED_AUDIT)
-            for index, capacity in capacities.items()
-        }
+        pass_counts = np.fromiter(map(self._pass_counts.get, indexes, repeat(0)), np.int64)
+        return np.minimum(capacities, 1 + pass_counts // PASSES_PER_QUEUED_AUDIT)
 
     def _expire_passes(self, time_ms: int) -> None:
         while self._passes and self._passes[0][0] <= time_ms - self.round_ms:
-            self._pass_counts[self._passes.popleft()[1]] -= 1
+            for index in self._passes.popleft()[1]:
+                self._pass_counts[index] -= 1

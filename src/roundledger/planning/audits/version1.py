@@ -18,6 +18,7 @@ from roundledger.ledger.audits.version1.assignment import (
 )
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.layout import RowSet
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.base import (
     AuditPlanner,
@@ -59,7 +60,7 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
     if any(is_coverage_due(state, round_, time_ms) for round_ in list_undrawn_rounds(state)):
         return True
     oldest = state.oldest_round
-    if oldest is None or not state.audits.undrawn_repeats:
+    if oldest is None or not state.table.count_members(RowSet.UNDRAWN_REPEAT):
         return False
     blocker = find_finality_blocker(state, oldest, time_ms) or find_standing_blocker(state, oldest)
     return blocker is not None and blocker.code in ("repeats", "passes")
@@ -69,7 +70,7 @@ def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
     """Serve the newest round first, since finalization cancels the oldest round's audits."""
     for round_ in reversed(state.rounds.values()):
         if round_.audits.policy.best_effort:
-            for host_index in round_.audits.unselected_hosts:
+            for host_index in round_.audits.list_hosts(RowSet.UNSELECTED):
                 yield AuditTarget(round_.round_number, host_index)
 
 
@@ -120,8 +121,7 @@ def plan_audits(
         coverage_count = REFEREE_AUDIT_CAPACITY - len(required_audits)
     coverage_count -= sum(audit.is_required for audit in moved_audits)
     targets = islice(iterate_coverage_targets(state, time_ms), max(0, coverage_count))
-    slots = (contribution.header.slot for contribution in targets)
-    coverage = tuple(AuditTarget(slot.round_number, slot.host_index) for slot in slots)
+    coverage = tuple(AuditTarget(item.round_number, item.host_index) for item in targets)
 
     # During re-derivation, auditors' cores are better spent on substituting.
     is_rederiving = state.head_round + 1 < state.last_opened_round
@@ -176,7 +176,9 @@ class SealDrawPlanner(AuditPlanner):
         state, round_ms = self._state, self._state.policy.round_ms
         if needs_beacon(state, time_ms):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
-        capacities = self._limit_capacities(time_ms)
+        capacities = dict(
+            zip(self._capacities, self._limit_capacities(time_ms).tolist(), strict=True)
+        )
         if is_reconnecting:
             for index, capacity in state.audits.capacities.items():
                 capacities[index] = max(capacity, capacities.get(index, 0))

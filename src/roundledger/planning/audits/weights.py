@@ -1,9 +1,10 @@
 """Each auditor's idle capacity, from the time that it takes for one execution."""
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
-from roundledger.protocol.identifiers import ParticipantIndex
+import numpy as np
+
+from roundledger.ledger.table.layout import Floats, Integers, Mask
 
 # A key that cannot finish its slot and one audit in this share of a round is slow. It gets no
 # weight while the faster keys have this multiple of the needed capacity.
@@ -14,29 +15,35 @@ BACKLOG_ROUND_COUNT = 4
 _BISECTION_STEP_COUNT = 12
 
 
-class Device(NamedTuple):
+class Devices(NamedTuple):
+    """Each array has one element per auditor."""
+
     # The time for one execution, in round lengths.
-    duty: float
-    is_host: bool
-    queue_length: int = 0
+    duties: Floats
+    is_host: Mask
 
     @property
-    def is_fast(self) -> bool:
-        return (1 + self.is_host) * self.duty <= DUE_SHARE
+    def is_fast(self) -> Mask:
+        return (1 + self.is_host) * self.duties <= DUE_SHARE
 
-    def compute_capacity(self, period: float) -> float:
-        """Return the audits per round for which it has time if a round lasts `period` lengths."""
-        return max(0, period / self.duty - self.is_host - self.queue_length / BACKLOG_ROUND_COUNT)
+    def compute_capacities(self, queue_lengths: Integers, period: float = 1) -> Floats:
+        """Return the audits per round for which each has time if a round lasts `period` lengths."""
+        return np.maximum(
+            0, period / self.duties - self.is_host - queue_lengths / BACKLOG_ROUND_COUNT
+        )
 
 
-def compute_period(devices: list[Device], audit_count: float, max_count: float) -> float:
+def compute_period(
+    devices: Devices, queue_lengths: Integers, audit_count: float, max_count: float
+) -> float:
     """Return the round lengths, at least 1, that `devices` need for `audit_count` audits.
 
     No device runs more than `max_count`, which must exceed an even share.
     """
 
     def has_capacity(period: float) -> bool:
-        return sum(min(max_count, item.compute_capacity(period)) for item in devices) >= audit_count
+        capacities = devices.compute_capacities(queue_lengths, period)
+        return bool(np.minimum(max_count, capacities).sum() >= audit_count)
 
     low = high = 1.0
     while not has_capacity(high):
@@ -47,19 +54,27 @@ def compute_period(devices: list[Device], audit_count: float, max_count: float) 
     return high
 
 
-def compute_capacities(
-    devices: Mapping[ParticipantIndex, Device], audit_count: float, max_count: float
-) -> dict[ParticipantIndex, float]:
-    """Return, by auditor, the idle capacity by which `audit_count` audits per round are divided."""
-    capacities, total_count, max_duty = dict.fromkeys(devices, 0.0), 0.0, 0.0
-    for index, device in sorted(devices.items(), key=lambda item: (not item[1].is_fast, item[1])):
-        if total_count < audit_count:
-            max_duty = device.duty
-        elif not device.is_fast and device.duty > max_duty:
-            break
-        capacities[index] = device.compute_capacity(1)
-        total_count += min(max_count, capacities[index] / CAPACITY_MARGIN)
-    if total_count >= audit_count:
-        return capacities
-    period = compute_period(list(devices.values()), audit_count, max_count)
-    return {index: item.compute_capacity(period) for index, item in devices.items()}
+def compute_idle_capacities(
+    devices: Devices, queue_lengths: Integers, audit_count: float, max_count: float
+) -> Floats:
+    """Return the capacities by which `audit_count` audits per round are divided.
+
+    Slow devices get none if faster ones suffice.
+    """
+    order = np.lexsort((devices.duties, ~devices.is_fast))
+    capacities = devices.compute_capacities(queue_lengths)
+    total_counts = np.minimum(max_count, capacities[order] / CAPACITY_MARGIN).cumsum()
+    if total_counts[-1] < audit_count:
+        period = compute_period(devices, queue_lengths, audit_count, max_count)
+        return devices.compute_capacities(queue_lengths, period)
+    max_duty = devices.duties[order[total_counts.searchsorted(audit_count)]]
+    return np.where(devices.is_fast | (devices.duties <= max_duty), capacities, 0)
+
+
+class Device(NamedTuple):
+    duty: float
+    is_host: bool
+
+    def compute_capacity(self, period: float) -> float:
+        devices = Devices(np.array([self.duty]), np.array([self.is_host]))
+        return float(devices.compute_capacities(np.zeros(1, np.int64), period)[0])

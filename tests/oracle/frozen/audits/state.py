@@ -63,6 +63,8 @@ class ParticipantAudits(Struct, array_like=True, gc=False):
     # The final rounds with its work that no `FinalRange` has covered. 0: there are none.
     first_final_round: RoundNumber = RoundNumber(0)
     last_final_round: RoundNumber = RoundNumber(0)
+    executed_step_count: int = 0
+    audited_step_count: int = 0
 
 
 class ContributionAudits(Struct, array_like=True, gc=False):

@@ -12,6 +12,10 @@ from roundledger.ledger.audits.coverage import is_predictable
 from roundledger.ledger.audits.pool import compute_takeover_ms
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.compilation import kernel
+from roundledger.ledger.table.layout import MISSING, Arrays, Status
+from roundledger.ledger.table.operations import add_assignment, change_status, find_assignment
+from roundledger.ledger.table.views import REASON_CODES
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.entries import AuditCapacity
 from roundledger.protocol.identifiers import (
@@ -26,8 +30,8 @@ _PROBE_COUNT = 16
 
 
 def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[ParticipantIndex]:
-    header, contribution = audit.signed_header.body, state.get_audited_contribution(audit)
-    excluded = {header.slot.host_index, header.executor_index, *contribution.audits.auditor_indexes}
+    contribution = state.get_audited_contribution(audit)
+    excluded = {audit.host_index, audit.executor_index, *contribution.audits.auditor_indexes}
     if challenges := contribution.unconfirmed_challenges:
         if contribution.audits.auditor_indexes:
             # A pass contradicts the challengers, and only the referee can convict either side.
@@ -78,12 +82,13 @@ def list_due_audits(
     """Return the unassigned and overdue audits that another of `live_auditors` may run."""
 
     def is_due(audit: Audit) -> bool:
-        is_assigned = bool(audit.assignees) and audit.assignees[-1] in state.active_auditors
+        assignees = audit.assignees
+        is_assigned = bool(assignees) and assignees[-1] in state.active_auditors
         return (
             not (is_assigned and time_ms < audit.deadline_ms)
             # A screen can precede the round's first beacon value.
             and state.rounds[audit.round_number].audits.draw_index > 0
-            and not live_auditors <= {*get_excluded_auditors(state, audit), *audit.assignees[-1:]}
+            and not live_auditors <= {*get_excluded_auditors(state, audit), *assignees[-1:]}
             and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
@@ -117,6 +122,16 @@ def _rank_first(
     )
 
 
+@kernel
+def _offer_audit(table: Arrays, row: int, auditor: int, deadline_ms: int) -> None:
+    """Make `auditor` the last assignee."""
+    position = find_assignment(table, row, auditor, Status.OFFERED)
+    if position == MISSING:
+        add_assignment(table, row, auditor, Status.OFFERED).time_ms = deadline_ms
+    else:
+        change_status(table, row, position, Status.OFFERED).time_ms = deadline_ms
+
+
 def _assign_audit(
     state: LedgerState, audit: Audit, preferred_auditors: Set[ParticipantIndex]
 ) -> ParticipantIndex:
@@ -126,11 +141,11 @@ def _assign_audit(
     pool = live_auditors if preferred_auditors <= skipped else preferred_auditors
     if pool <= skipped:
         auditor_index = next(index for index in audit.assignees if index in pool - excluded)
-        audit.assignees.remove(auditor_index)
     else:
         auditor_index = _rank_first(state, audit, pool, skipped)
-    audit.assignees.append(auditor_index)
-    audit.deadline_ms = state.time_ms + state.policy.audit_timeout_ms
+    table, deadline_ms = state.table, state.time_ms + state.policy.audit_timeout_ms
+    table.reserve_assignments(1)
+    _offer_audit(table.arrays, audit.row, table.participant_rows[auditor_index], deadline_ms)
     return auditor_index
 
 
@@ -145,8 +160,8 @@ def assign_audits(
             capacities.pop(change.auditor_index, None)
     balanced_audits = []
     for audit in list_due_audits(state, capacities.keys(), state.time_ms, max_count):
-        contribution = state.get_audited_contribution(audit)
-        if not audit.assignees and is_predictable(state, contribution, audit.reason):
+        reason = REASON_CODES[audit.reason]
+        if not audit.assignees and is_predictable(state.table.arrays, audit.row, reason):
             balanced_audits.append(audit)
         else:
             _assign_audit(state, audit, capacities.keys())

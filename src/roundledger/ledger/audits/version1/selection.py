@@ -6,8 +6,15 @@ No draw depends on update bytes, arrival order or ledger hashes, which a submitt
 from collections.abc import Sequence
 
 from roundledger.ledger.audits.coverage import draw_blocks, draw_number
-from roundledger.ledger.audits.lifecycle import refresh_audit, select_contribution
+from roundledger.ledger.audits.lifecycle import (
+    refresh_contribution,
+    select_contribution,
+    select_contributions,
+)
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.layout import ReasonCode, RowSet
+from roundledger.ledger.table.operations import set_memberships
+from roundledger.ledger.table.views import get_contribution
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.entries import AuditTarget
 from roundledger.protocol.manifest import MILLION
@@ -26,46 +33,29 @@ def _draw_sample(state: LedgerState, round_: Round) -> None:
             state, state.audits.beacon_value, "sample", round_.round_number, host
         ),
     )
-    new_hosts = [
-        host
-        for host in ranking
-        if round_.get_contribution(host).accept_index > round_.audits.draw_index
-    ]
-    round_.audits.beacon_value, round_.audits.draw_index = (
-        state.audits.beacon_value,
-        state.log_index,
-    )
-    round_.audits.is_sample_drawn = True
-    round_.audits.probe_modulus = max(state.participants) + 1
-    for host in new_hosts[: compute_sample_size(len(new_hosts), sample_ppm)]:
-        select_contribution(state, round_, host, AuditReason.SAMPLE)
-    unsampled = [
-        host
-        for host in ranking
-        if round_.get_contribution(host).audits.reason != AuditReason.SAMPLE
-    ]
-    missing_count = compute_sample_size(len(ranking), sample_ppm) - len(ranking) + len(unsampled)
-    for host in unsampled[: max(0, missing_count)]:
-        select_contribution(state, round_, host, AuditReason.SAMPLE)
-    round_.audits.unselected_hosts = {
-        host: None for host in unsampled if round_.get_contribution(host).audits.reason is None
-    }
+    table, audits = state.table, round_.audits
+    rows = table.convert_ids([round_.filled_slots[host] for host in ranking])
+    new_rows = rows[table.contributions["accept_index"][rows] > audits.draw_index]
+    audits.beacon_value, audits.draw_index = state.audits.beacon_value, state.log_index
+    audits.is_sample_drawn, audits.probe_modulus = True, max(state.participants) + 1
+    sample = new_rows[: compute_sample_size(len(new_rows), sample_ppm)]
+    select_contributions(state, sample, AuditReason.SAMPLE)
+    reasons = table.contributions["reason"]
+    unsampled = rows[reasons[rows] != ReasonCode.SAMPLE.value]
+    missing_count = compute_sample_size(len(rows), sample_ppm) - len(rows) + len(unsampled)
+    select_contributions(state, unsampled[: max(0, missing_count)], AuditReason.SAMPLE)
+    unselected = unsampled[reasons[unsampled] == ReasonCode.NONE.value]
+    set_memberships(table.arrays, RowSet.UNSELECTED.value, unselected, True)
 
 
 def _draw_repeats(state: LedgerState) -> None:
-    for audit in list(state.audits.undrawn_repeats.values()):
-        contribution = state.get_audited_contribution(audit)
-        slot = contribution.header.slot
-        draw = (
-            draw_number(
-                state, state.audits.beacon_value, "repeat", slot.round_number, slot.host_index
-            )
-            % MILLION
-        )
-        contribution.audits.needs_repeat = (
-            draw < state.rounds[slot.round_number].audits.policy.repeat_ppm
-        )
-        refresh_audit(state, contribution)
+    for row in state.table.list_members(RowSet.UNDRAWN_REPEAT):
+        contribution = get_contribution(state.table, row)
+        slot = contribution.round_number, contribution.host_index
+        number = draw_number(state, state.audits.beacon_value, "repeat", *slot)
+        repeat_ppm = state.rounds[contribution.round_number].audits.policy.repeat_ppm
+        contribution.audits.needs_repeat = number % MILLION < repeat_ppm
+        refresh_contribution(state, contribution)
 
 
 def draw_audits(state: LedgerState) -> None:

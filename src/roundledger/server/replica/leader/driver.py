@@ -10,8 +10,8 @@ from functools import partial
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.consensus.status import ReplicaState
-from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.ledger.audits.round_secrets import compute_beacon_value
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.transition import Outcome

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
-from roundledger.ledger.audits.dealer import compute_beacon_value
+from roundledger.ledger.audits.round_secrets import compute_beacon_value
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits import version1, version2

@@ -1,0 +1,77 @@
+"""The decorators of the compiled rules.
+
+Each array access is checked, and each loop is bounded by an array, so a wrong value in the table
+raises an exception or gives another state digest. Numba cannot type `:=` on the call of a rule.
+"""
+
+from collections.abc import Callable
+from enum import EnumType
+from functools import cached_property
+from typing import Any, ParamSpec, TypeVar, get_args, get_origin
+
+import numpy as np
+
+from roundledger.ledger.table.layout import Arrays, IntegerRows, create_arrays
+from roundledger.training.jit import Kernel
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+_OPTIONS = {"boundscheck": True, "nogil": False, "_nrt": False, "no_cfunc_wrapper": True}
+_ENTRY_POINTS: list["TypedKernel[..., Any]"] = []
+
+
+def _convert_annotation(annotation: Any) -> Any:
+    """Return Numba's type, or None for a generic parameter."""
+    import numba
+
+    numba_types: Any = numba.types
+    typeof: Any = numba.typeof
+    if annotation is Arrays:
+        return typeof(create_arrays())
+    if annotation is int or annotation is bool:
+        return typeof(annotation())
+    if annotation is IntegerRows:
+        return numba_types.int64[:, :]
+    if isinstance(annotation, EnumType):
+        return typeof(next(iter(annotation)))
+    if get_origin(annotation) is tuple:
+        members = list(map(_convert_annotation, get_args(annotation)))
+        return None if None in members else numba_types.Tuple(members)
+    if get_origin(annotation) is np.ndarray:
+        [scalar_type] = get_args(get_args(annotation)[1])
+        return None if scalar_type is Any else typeof(scalar_type())[:]
+    return None
+
+
+class TypedKernel(Kernel[P, R]):
+    """It is compiled once, for the types of its annotations, unless one of those is generic."""
+
+    @cached_property
+    def _dispatcher(self) -> Any:
+        dispatcher, annotations = super()._dispatcher, self._function.__annotations__
+        signature = [_convert_annotation(annotations[i]) for i in annotations if i != "return"]
+        if None not in signature:
+            dispatcher.compile(tuple(signature))
+            dispatcher.disable_compile()
+        return dispatcher
+
+    def load(self) -> None:
+        if not self._dispatcher.signatures:
+            raise TypeError(f"{self._function.__name__} has a generic parameter")
+
+
+def kernel(function: Callable[P, R]) -> Kernel[P, R]:
+    """Compile a function that Python calls. It allocates nothing, and keeps the GIL."""
+    _ENTRY_POINTS.append(compiled := TypedKernel(function, **_OPTIONS))
+    return compiled
+
+
+def rule(function: Callable[P, R]) -> Kernel[P, R]:
+    """Compile a function that only compiled functions call."""
+    return TypedKernel(function, no_cpython_wrapper=True, **_OPTIONS)
+
+
+def load_imported_kernels() -> None:
+    for entry_point in _ENTRY_POINTS:
+        entry_point.load()

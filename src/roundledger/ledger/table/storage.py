@@ -1,0 +1,344 @@
+"""Owns the arrays of the table: their growth, the removal of a final round, and their encoding."""
+
+from collections.abc import Collection, Iterable, Sequence
+from copy import copy
+from itertools import repeat
+from operator import attrgetter
+from typing import Any
+
+import numpy as np
+from msgspec import Raw, Struct
+
+from roundledger.ledger.table.layout import (
+    ASSIGNMENT,
+    CONTRIBUTION,
+    MISSING,
+    PARTICIPANT,
+    ROUND,
+    TOTALS,
+    Arrays,
+    Integers,
+    Location,
+    Mask,
+    Records,
+    RowSet,
+    Status,
+    create_arrays,
+)
+from roundledger.protocol.audits import Challenge
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.identifiers import ContributionId, ParticipantIndex, RoundNumber
+
+# While a segment grows to n elements, its moves use at most this many times n.
+_GROWTH_FACTOR = 4
+_MESSAGEPACK_ARRAY_32 = b"\xdd"
+
+
+class EncodedTable(Struct):
+    """The used part of each array is its little-endian memory."""
+
+    first_id: ContributionId
+    headers: list[bytes]
+    challenges: dict[ContributionId, tuple[Challenge, ...]]
+    participant_rows: dict[ParticipantIndex, int]
+    contributions: bytes
+    # The offsets of the nonzero elements of `Arrays.orders`, and those elements.
+    order_offsets: bytes
+    orders: bytes
+    assignments: bytes
+    participants: bytes
+    queues: bytes
+    rounds: bytes
+    totals: bytes
+
+
+class RoundRows:
+    """Leads the views of one round to their table, which is a detached copy once it is final."""
+
+    __slots__ = ("round_number", "table")
+
+    def __init__(self, table: "Table", round_number: RoundNumber) -> None:
+        self.table = table
+        self.round_number = round_number
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, RoundRows) and other.round_number == self.round_number
+
+    def locate_row(self) -> tuple[dict[str, "memoryview[Any]"], int]:
+        columns = self.table.round_columns
+        return columns, self.round_number - columns["round_number"][0]
+
+    def count_members(self, row_set: RowSet) -> int:
+        columns, row = self.locate_row()
+        return int(columns["set_sizes"][row, row_set])
+
+
+def read_column(items: Collection[Any], attribute_path: str) -> Integers:
+    return np.fromiter(map(attrgetter(attribute_path), items), np.int64, len(items))
+
+
+def join_digests(digests: Iterable[bytes]) -> Integers:
+    """Return one row of four words for each digest."""
+    return np.frombuffer(bytearray().join(digests), np.int64).reshape(-1, 4)
+
+
+def expand_segments(owners: Records) -> tuple[Integers, Integers]:
+    """Return, for each element of the segments of `owners`, its owner's offset and its position."""
+    lengths = (owners["stop"] - owners["start"]).astype(np.int64)
+    offsets = np.arange(len(owners)).repeat(lengths)
+    return offsets, np.arange(len(offsets)) + (owners["stop"] - lengths.cumsum())[offsets]
+
+
+def _compact_segments(owners: Records, elements: Records) -> Records:
+    compacted, lengths = elements.take(expand_segments(owners)[1]), owners["stop"] - owners["start"]
+    owners["limit"] = owners["stop"] = lengths.cumsum()
+    owners["start"] = owners["stop"] - lengths
+    return compacted
+
+
+def _resize_array(array: Records, used_length: int, length: int) -> Records:
+    """The operating system maps the unused pages only when they are written."""
+    resized = np.zeros((*array.shape[:-1], length), array.dtype)
+    as_bytes = f"V{array.itemsize}"  # NumPy would copy a record field by field.
+    resized.view(as_bytes)[..., :used_length] = array.view(as_bytes)[..., :used_length]
+    return resized
+
+
+def _map_columns(array: Records) -> dict[str, "memoryview[Any]"]:
+    """A memoryview returns a Python value five times as fast as the array does."""
+    return {name: array[name].data for name in array.dtype.names or () if name != "padding"}
+
+
+class Table:
+    """A contribution's row is its id minus `first_id`."""
+
+    __slots__ = (
+        "_round_rows",
+        "arrays",
+        "assignment_columns",
+        "challenges",
+        "columns",
+        "encoded_pool",
+        "first_id",
+        "headers",
+        "participant_columns",
+        "participant_rows",
+        "round_columns",
+        "totals",
+    )
+
+    arrays: Arrays
+
+    def __init__(self) -> None:
+        self.first_id = ContributionId(0)
+        # By row: the canonical encoding of the signed header.
+        self.headers: list[bytes] = []
+        # See `Contribution.unconfirmed_challenges`.
+        self.challenges: dict[ContributionId, tuple[Challenge, ...]] = {}
+        self.participant_rows: dict[ParticipantIndex, int] = {}
+        # A cache of `audits.draw_inputs`, with the pool's version. It is not part of the state.
+        self.encoded_pool: tuple[int, list[Raw]] = MISSING, []
+        self._round_rows: dict[RoundNumber, RoundRows] = {}
+        self._set_arrays(create_arrays())
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Table) and other.export_contents() == self.export_contents()
+
+    @property
+    def contributions(self) -> Records:
+        return self.arrays.contributions[: len(self.headers)]
+
+    @property
+    def participants(self) -> Records:
+        return self.arrays.participants[: len(self.participant_rows)]
+
+    def get_round_rows(self, round_number: RoundNumber) -> RoundRows:
+        if round_number not in self._round_rows:
+            self._round_rows[round_number] = RoundRows(self, round_number)
+        return self._round_rows[round_number]
+
+    def convert_ids(self, ids: Collection[ContributionId]) -> Integers:
+        """Return the rows of contributions that the table holds."""
+        return np.fromiter(ids, np.int64, len(ids)) - self.first_id
+
+    def find_rows(self, ids: Integers) -> Integers:
+        """Return `MISSING` for each id that the table does not hold."""
+        rows = ids - self.first_id
+        rows[(rows < 0) | (rows >= len(self.headers))] = MISSING
+        return rows
+
+    def list_ids(self, rows: Integers) -> list[ContributionId]:
+        ids: list[ContributionId] = (rows + self.first_id).tolist()
+        return ids
+
+    def find_participants(self, indexes: Iterable[ParticipantIndex]) -> Integers:
+        """Return `MISSING` for each index that is not enrolled."""
+        return np.fromiter(map(self.participant_rows.get, indexes, repeat(MISSING)), np.int64)
+
+    def select_participants(self, indexes: Iterable[ParticipantIndex]) -> Mask:
+        """Return, by participant row, whether it is one of `indexes`."""
+        is_selected = np.zeros(len(self.participant_rows) + 1, bool)
+        is_selected[self.find_participants(indexes)] = True  # `MISSING` is the spare last element.
+        return is_selected[:-1]
+
+    def list_accepted_rows(self, log_index: int, max_count: int) -> Integers:
+        """Return the rows that the latest entry, which had `max_count` headers, has added."""
+        start = max(0, len(self.headers) - max_count)
+        return start + np.flatnonzero(self.contributions["accept_index"][start:] == log_index)
+
+    def list_indexes(self, participants: Records) -> list[ParticipantIndex]:
+        indexes = self.arrays.participants["participant_index"][participants]
+        return list[ParticipantIndex](indexes.tolist())
+
+    def count_members(self, row_set: RowSet) -> int:
+        return int(self.totals["set_sizes"][0, row_set])
+
+    def list_members(self, row_set: RowSet, round_number: int | None = None) -> Integers:
+        """Return rows, in order of insertion."""
+        orders = self.arrays.orders[
+            row_set, : len(self.headers) * bool(self.count_members(row_set))
+        ]
+        rows = orders.astype(bool).nonzero()[0]
+        if round_number is not None:
+            rows = rows[self.arrays.contributions["round_number"][rows] == round_number]
+        return rows[orders[rows].argsort(kind="stable")]
+
+    def list_assignments(self, rows: Integers, status: Status) -> tuple[Integers, Records]:
+        """Return those of `rows` that have `status`, each with an offset into `rows`."""
+        offsets, positions = expand_segments(self.arrays.contributions.take(rows))
+        is_selected = self.arrays.assignments["status"][positions] == status.value
+        return offsets[is_selected], self.arrays.assignments.take(positions[is_selected])
+
+    def decode_headers(self, rows: Integers, item_type: Any = SignedHeader) -> list[Any]:
+        prefix = _MESSAGEPACK_ARRAY_32 + len(rows).to_bytes(4)
+        data = b"".join([prefix, *map(self.headers.__getitem__, rows.tolist())])
+        return decode(data, list[item_type])
+
+    def add_participant(self, index: ParticipantIndex) -> int:
+        row = self.participant_rows[index] = len(self.participant_rows)
+        self._reserve_rows(row, row + 1, "participants")
+        self.participant_columns["participant_index"][row] = index
+        return row
+
+    def add_round(self, round_number: RoundNumber) -> RoundRows:
+        rounds = self.arrays.rounds
+        rounds = _resize_array(rounds, len(rounds), len(rounds) + 1)
+        rounds["round_number"][-1] = round_number
+        self.arrays, self.round_columns = self.arrays._replace(rounds=rounds), _map_columns(rounds)
+        return self.get_round_rows(round_number)
+
+    def add_contributions(self, encoded_headers: Sequence[bytes]) -> Records:
+        """Return the new rows, which are zero."""
+        count = len(self.headers)
+        self._reserve_rows(count, count + len(encoded_headers), "contributions", "orders")
+        self.headers += encoded_headers
+        return self.contributions[count:]
+
+    def reserve_assignments(self, count: int) -> None:
+        """Make room for `count` more assignments and queue entries, even if all segments move."""
+        for name, total in ("assignments", "assignment_count"), ("queues", "queue_length"):
+            used_length = self.totals[total][0]
+            self._reserve_rows(
+                used_length, used_length + _GROWTH_FACTOR * (used_length + count), name
+            )
+
+    def remove_round(self, round_number: RoundNumber) -> None:
+        """Drop the oldest round, none of whose rows is in a set. Its views stay readable."""
+        self._round_rows.pop(round_number).table = copy(self)
+        arrays, is_final = self.arrays, self.contributions["round_number"] <= round_number
+        # The rows of a recomputed slot can follow those of later rounds.
+        start = len(is_final) if is_final.all() else int(is_final.argmin())
+        count, length = len(is_final) - start, len(arrays.contributions)
+        contributions = _resize_array(arrays.contributions[start:], count, length)
+        remaining = is_final[start:].nonzero()[0]
+        contributions["location"][remaining] = Location.NONE
+        participants = _resize_array(
+            arrays.participants, len(self.participant_rows), len(arrays.participants)
+        )
+        assignments = _compact_segments(contributions[:count], arrays.assignments)
+        queues = _compact_segments(participants[: len(self.participant_rows)], arrays.queues)
+        totals = arrays.totals.copy()
+        totals["assignment_count"], totals["queue_length"] = len(assignments), len(queues)
+        self.challenges = {
+            key: value
+            for key, value in self.challenges.items()
+            if not is_final[key - self.first_id]
+        }
+        self.first_id, self.headers = ContributionId(self.first_id + start), self.headers[start:]
+        orders = _resize_array(arrays.orders[:, start:], count, length)
+        rounds = arrays.rounds[1:].copy()
+        self._set_arrays(
+            Arrays(contributions, orders, assignments, participants, queues - start, rounds, totals)
+        )
+
+    def get_used_arrays(self) -> Arrays:
+        arrays = self.arrays
+        return arrays._replace(
+            contributions=self.contributions,
+            orders=arrays.orders[:, : len(self.headers)],
+            assignments=arrays.assignments[: self.totals["assignment_count"][0]],
+            participants=self.participants,
+            queues=arrays.queues[: self.totals["queue_length"][0]],
+        )
+
+    def export_contents(self) -> EncodedTable:
+        """The result shares the table's memory."""
+        contributions, orders, *others = self.get_used_arrays()
+        offsets = orders.astype(bool).ravel().nonzero()[0]
+        used = (
+            contributions,
+            offsets,
+            orders[np.divmod(offsets, max(1, len(self.headers)))],
+            *others,
+        )
+        buffers: list[Any] = [array.view(np.uint8).data for array in used]
+        return EncodedTable(
+            self.first_id, self.headers, self.challenges, self.participant_rows, *buffers
+        )
+
+    def import_contents(self, encoded: EncodedTable) -> None:
+        """Raise `ValueError` if the lengths contradict each other."""
+
+        def load_array(data: bytes, dtype: Any = np.int64) -> Records:
+            return np.asarray(np.frombuffer(data, np.uint8).copy().view(dtype))
+
+        orders = np.zeros((len(RowSet), len(encoded.headers)), np.int64)
+        offsets = load_array(encoded.order_offsets)
+        if ((offsets < 0) | (offsets >= orders.size)).any():
+            raise ValueError(f"order_offsets exceed the {orders.size} orders")
+        orders.ravel()[offsets] = load_array(encoded.orders)
+        arrays = Arrays(
+            load_array(encoded.contributions, CONTRIBUTION),
+            orders,
+            load_array(encoded.assignments, ASSIGNMENT),
+            load_array(encoded.participants, PARTICIPANT),
+            load_array(encoded.queues),
+            load_array(encoded.rounds, ROUND),
+            load_array(encoded.totals, TOTALS),
+        )
+        [totals] = arrays.totals
+        expected = len(encoded.headers), len(encoded.participant_rows)
+        expected_lengths = *expected, totals["assignment_count"], totals["queue_length"]
+        actual = arrays.contributions, arrays.participants, arrays.assignments, arrays.queues
+        if (lengths := tuple(map(len, actual))) != expected_lengths:
+            raise ValueError(f"the table's arrays have lengths {lengths}, not {expected_lengths}")
+        self.first_id, self.headers = encoded.first_id, encoded.headers
+        self.challenges, self.participant_rows = encoded.challenges, encoded.participant_rows
+        self._set_arrays(arrays)
+
+    def _reserve_rows(self, used_length: int, length: int, *names: str) -> None:
+        if length > len(getattr(self.arrays, names[0])):
+            resized = {
+                name: _resize_array(getattr(self.arrays, name), used_length, 2 * length)
+                for name in names
+            }
+            self._set_arrays(self.arrays._replace(**resized))
+
+    def _set_arrays(self, arrays: Arrays) -> None:
+        self.arrays = arrays
+        self.columns = _map_columns(arrays.contributions)
+        self.assignment_columns = _map_columns(arrays.assignments)
+        self.participant_columns = _map_columns(arrays.participants)
+        self.round_columns = _map_columns(arrays.rounds)
+        self.totals = _map_columns(arrays.totals)

@@ -1,0 +1,75 @@
+"""Estimates each key's speed from the times of its updates and its passes."""
+
+from operator import attrgetter
+
+import numpy as np
+
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.layout import MISSING, Floats, Integers, Mask
+from roundledger.planning.audits.weights import Devices
+from roundledger.planning.samples import SampleWindows
+from roundledger.protocol.entries import Accept, Command, RecordPasses
+
+# A key's time for one execution is the least of this many latest latencies, each an upper bound.
+LATENCY_COUNT = 16
+MIN_SPACED_PASS_COUNT = 6
+# In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
+MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
+
+
+class DeviceEstimator:
+    """Arguments named `auditors` are participant rows."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        self._latencies_ms = SampleWindows(LATENCY_COUNT)
+        self._pass_times_ms = SampleWindows(LATENCY_COUNT)
+
+    def observe_command(self, command: Command) -> None:
+        state, table = self._state, self._state.table
+        match command:
+            case Accept(headers):
+                rows = table.list_accepted_rows(state.log_index, len(headers))
+                items = table.contributions.take(rows)
+                for round_ in (item for item in state.open_rounds if not item.has_roster):
+                    is_timed = items["round_number"] == round_.round_number
+                    hosts = items["host"][is_timed & (items["host"] == items["executor"])]
+                    latencies_ms = np.full(len(hosts), state.time_ms - round_.opened_ms)
+                    self._latencies_ms.add_samples(hosts.astype(np.int64), latencies_ms)
+            case RecordPasses(passes):
+                auditors = table.find_participants(map(attrgetter("body.auditor_index"), passes))
+                auditors = auditors[auditors != MISSING]
+                auditors = auditors[table.participants["answer_ms"][auditors] == state.time_ms]
+                self._latencies_ms.add_samples(auditors, table.participants["latency_ms"][auditors])
+                self._pass_times_ms.add_samples(auditors, np.full(len(auditors), state.time_ms))
+
+    def select_measured(self, auditors: Integers) -> Mask:
+        return self._latencies_ms.count_samples(auditors) > 0
+
+    def estimate_devices(self, auditors: Integers, default_duty: float = DEFAULT_DUTY) -> Devices:
+        round_ms, times_ms = self._state.policy.round_ms, self._pass_times_ms
+        is_measured = self.select_measured(auditors)
+        latencies = self._latencies_ms.compute_minimum(auditors) / round_ms
+        duties = np.where(is_measured, latencies, default_duty)
+        # A busy auditor's latencies include its queue, but the spacing of its passes does not.
+        counts = times_ms.count_samples(auditors)
+        spans_ms = times_ms.get_newest(auditors) - times_ms.get_oldest(auditors)
+        spacings = spans_ms / np.maximum(1, counts - 1) / round_ms
+        duties = np.where(counts >= MIN_SPACED_PASS_COUNT, np.minimum(duties, spacings), duties)
+        return Devices(np.maximum(MIN_DUTY, duties), self._select_recent_hosts()[auditors])
+
+    def compute_pass_rates(self, auditors: Integers, time_ms: int) -> Floats:
+        """Return the recent passes per round length."""
+        counts = self._pass_times_ms.count_samples(auditors)
+        spans_ms = np.maximum(1, time_ms - self._pass_times_ms.get_oldest(auditors))
+        return counts * self._state.policy.round_ms / spans_ms
+
+    def _select_recent_hosts(self) -> Mask:
+        """Return which participants are among the hosts of a non-final round."""
+        state, table, items = self._state, self._state.table, self._state.table.contributions
+        is_host = np.zeros(len(table.participants), bool)
+        is_host[items["host"][items["round_number"] > state.final_round]] = True
+        for index in set().union(*(round_.removed_hosts for round_ in state.rounds.values())):
+            rosters = (round_.host_indexes for round_ in state.rounds.values())
+            is_host[table.participant_rows[index]] = any(index in roster for roster in rosters)
+        return is_host

@@ -1,0 +1,63 @@
+"""The latest measurements of each participant, by its row in the table."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from roundledger.ledger.table.compilation import kernel
+from roundledger.ledger.table.layout import IntegerRows, Integers, Records
+
+_UNUSED = np.iinfo(np.int64).max
+
+
+def extend_array(array: Records, length: int, fill_value: float = 0) -> Records:
+    """Return `array` with at least `length` rows. The table grows with each enrollment."""
+    if length <= len(array):
+        return array
+    added = np.full((2 * length - len(array), *array.shape[1:]), fill_value, array.dtype)
+    return np.concatenate((array, added))
+
+
+@kernel
+def _add_samples(windows: IntegerRows, counts: Integers, rows: Integers, values: Integers) -> None:
+    for offset, row in enumerate(rows):
+        windows[row, counts[row] % windows.shape[1]] = values[offset]
+        counts[row] += 1
+
+
+class SampleWindows:
+    """A ring buffer of `length` samples for each row. A row without any has meaningless values."""
+
+    def __init__(self, length: int) -> None:
+        self._length = length
+        self._windows = np.zeros((0, length), np.int64)
+        self._counts = np.zeros(0, np.int64)
+
+    def add_samples(self, rows: Integers, values: Integers) -> None:
+        self._reserve_rows(rows)
+        _add_samples(self._windows, self._counts, rows, values)
+
+    def count_samples(self, rows: Integers) -> Integers:
+        """Call before the other queries."""
+        self._reserve_rows(rows)
+        return np.minimum(self._counts[rows], self._length)
+
+    def get_oldest(self, rows: Integers) -> Integers:
+        counts = self._counts[rows]
+        return self._windows[rows, np.where(counts < self._length, 0, counts % self._length)]
+
+    def get_newest(self, rows: Integers) -> Integers:
+        return self._windows[rows, (self._counts[rows] - 1) % self._length]
+
+    def compute_minimum(self, rows: Integers) -> NDArray[np.int64]:
+        return np.asarray(self._windows[rows].min(axis=1))
+
+    def compute_median(self, row: int) -> int | None:
+        """Return the lower one of two middle samples."""
+        if row >= len(self._counts) or not (count := min(self._length, self._counts.item(row))):
+            return None
+        return int(sorted(self._windows[row].tolist())[(count - 1) // 2])
+
+    def _reserve_rows(self, rows: Integers) -> None:
+        length = int(rows.max(initial=-1)) + 1
+        self._windows = extend_array(self._windows, length, _UNUSED)
+        self._counts = extend_array(self._counts, length)
