@@ -107,7 +107,7 @@ def test_stored_state_does_not_grow_with_the_run():
             lambda scale, recipe, step: [rate // 2 for rate in scale(recipe, step)],
             "sum of stripe 0 does not give the checkpoint",
         ),
-        ("ledger.audits.dealer:Dealer._get_secret", lambda *_: bytes(32), "beacon"),
+        ("ledger.audits.draw_generator:DrawGenerator._get_secret", lambda *_: bytes(32), "beacon"),
         ("protocol.signatures:verify_signature", lambda _, __, signed, ___: signed.body, "order"),
         (
             "ledger.certification:build_finalization",
