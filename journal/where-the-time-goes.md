@@ -8,3 +8,83 @@ wait for meanwhile, because servers and hosts share the same cores and have no l
 
 So: with 600 hosts and 1.2 billion parameters on separate machines, how far is each phase of a round from its limit,
 and is the rest computing, sending, disk, waiting or a tail? The disks of 25 GB set the number of servers at 24.
+
+## Method
+
+`benchmarks.real_size --parameters 1200000000 --round-seconds 90 --mixed-fleet --upload-mbit 20 --download-mbit 100`,
+with synthetic payloads, TLS, three copies, 16 stripes and sums archived after two rounds. Every contribution is audited.
+
+| Machines (AMD EPYC, virtual) | Count | Cores each |
+|---|---|---|
+| Servers: one aggregator each, and five with a replica | 24 | 2 |
+| Hosts, 37 or 38 per machine | 16 | 6, one with 8 |
+| Archive (SeaweedFS); referee | 4; 1 | 2 |
+
+Each machine samples its cores, link and disk five times a second. Aggregators record when they have a result, and hosts
+each step of a slot and each request.
+
+The limits use these rates, each measured on two of the servers: BLAKE3 5.2 and 6.6 GB/s, a memory copy 13 and 18 GB/s, fresh
+pages 0.4 GB/s, direct writes 0.85 and 3.1 GB/s, and one TCP connection 73 and 220 MB/s. The network is a tunnel that uses
+the machines' own cores, and other tenants took 7% of the servers' cycles.
+
+## Before: commit d2e57b7c
+
+Five rounds were final after **812 s, against a limit of 810 s**: five deadlines and the challenge window. Goodput was 0.997.
+Seven rounds took 1,288 s against 990 s, because of one audit after a fault (below). So without faults the policy sets the
+duration, and the servers' speed decides how much of a round the hosts can use and what the servers cost.
+
+Seconds after the previous round's seal, as medians of eight rounds:
+
+| Phase ends | Half | 90% | Last | Limit (half; last) | How the limit is counted | Why the last were last |
+|---|---|---|---|---|---|---|
+| An aggregator has its results | 1.15 | 1.49 | 1.69 | 0.32 | 150 million parameters: 16 bytes hashed and 20 moved each, on two cores | More work (a replica on the machine), or stolen cycles |
+| Commit | | | 1.68 | 0.33 | One more round trip and a sync | It waits for the second member of the slowest group |
+| A host has verified weights | 4.5 | 6.2 | 7.9 | 1.9; 2.5 | 19.6 MB at 100 Mbit/s; a server's 490 MB at 220 MB/s | Slower machines: 90% of the tail was on two that lost 2.5 of 6 cores to other tenants |
+| It has computed | 41.6 | 65.1 | 84.9 | 33.8; 81.7 | Its device needs 31.9 s (median) to 79.8 s | Slower devices, by design |
+| Its update is accepted | 49.7 | 73.0 | 89.5 | 41.7; 89.6 | 7.85 s at 20 Mbit/s | The same; one or two of 600 miss the deadline |
+| The update has its first pass | 78 | 101 | 128 | 74; about 110 | One more execution: on a median device; on the fastest | Waiting for a busy auditor |
+| The round is final | | | 452 | 450 | The deadline and the window | |
+
+What the mean server did with its two cores until 90% had finished:
+
+| Until | Seconds | Computing | Kernel and tunnel | Disk wait | Stolen | Idle | Sent, MB/s | Waiting for |
+|---|---|---|---|---|---|---|---|---|
+| Results | 1.5 | 38% | 8% | 0% | 5% | 50% | 1 | Nothing: one thread does each step, one at a time |
+| Deltas | 4.5 | 17% | 28% | 1% | 10% | 44% | 106 | One event loop, the tunnels and the hosts' links. It also read 78 MB/s from its disk |
+| Acceptances | 67 | 16% | 16% | 1% | 7% | 61% | 15 | The hosts' computation |
+| The seal | 17 | 10% | 10% | 0% | 6% | 75% | 4 | The deadline |
+
+The mean host waited 1.7 s for the commit, loaded weights for 3.1 s, waited 3.0 s for its own device, computed for 35.6 s
+and uploaded for 8.1 s. The other 38.5 s were left for audits, of which the fleet passed 1,082 per round.
+
+| Request | Median, s | Slowest 1%, s | Limit, s |
+|---|---|---|---|
+| One stripe of a delta, 1.2 MB | 0.35 | 1.84 | 0.1 alone, 0.8 beside seven others |
+| One stripe of an update, 1.2 MB | 1.97 | 2.96 | 2.0 beside three others |
+| Submitting passes | 0.17 | 0.52 | About 0.01 |
+
+| Per round, all servers | Measured | Limit |
+|---|---|---|
+| CPU of the nodes, core-seconds | 810: aggregators 691, replicas 113, referee 5 | 73 |
+| Written to disk; read from it | 52 GB; 46 GB | 35 GB; 0 |
+| Memory per parameter and copy | 28 bytes, and 43 at the peak of a rollback | 12 |
+| Archived | 0.56 GB (synthetic), and 11.8 GB for a round that a rollback summed again | |
+
+### Without deadlines
+
+The same machines without link caps or computation, with a 5% sample, sealed a round every **23.4 s, against a limit of 9.2 s**
+(a server sends 490 MB and receives 1,470 MB at 220 MB/s). Hosts had the delta after 6.8, 9.3 and 12.4 s, and were accepted after
+19.0, 22.8 and 23.5 s. During the uploads, servers computed for 32% of the time, spent 30% in the kernel and the tunnel, lost 10%
+and idled for 27%. Finality was slower than that: the screens started only after the last commit, and took 31 s or more per round.
+
+### The hard cases
+
+1. **A conviction killed hosts.** Within 20 s, six of the 16 host processes ran out of memory; five had grown from 11 to 24 GB. A
+   conviction causes audits on old bases, and each base in use is another 4.8 GB. Their stripes were therefore not recomputed at
+   the end; the other ten stripes were right.
+2. **One audit held three rounds for 296 s.** It was drawn for a key on one of those machines, and replaced after 180 s by one of the
+   slowest keys, which did not finish in 200 s. The third auditor took 39 s.
+3. **The replicas cost 113 core-seconds for 600 contributions.** The cost is per entry: 1,300 per round, each sent to 29 nodes.
+4. **One conviction archives as much as 85 rounds,** because each of the four rounds that it sums again keeps its updates.
+
+Summing those four rounds again took 19.6 s and delayed no round. A late joiner needed 412 s, which is its link's rate.

@@ -13,7 +13,7 @@ from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Equivoc
 from roundledger.harness.loadtest.plan import DUE_ROUND_FRACTION
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
-from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
+from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS, MAX_STRIPE_PARAMETERS
 from roundledger.owner.settings import (
     AuditSettings,
     ClusterSettings,
@@ -32,7 +32,6 @@ from roundledger.storage.settings_files import read_settings
 from roundledger.training.codecs import create_codec
 
 COPY_COUNT = 3
-MAX_STRIPE_PARAMETERS = 80_000_000
 HOSTS_PER_AUDITOR = 40
 MIN_AUDITOR_COUNT = 2
 WINDOW_ROUNDS = 2
