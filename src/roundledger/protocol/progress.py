@@ -1,21 +1,30 @@
 """How much a run has trained, in the units that its users compare."""
 
+from roundledger.protocol.amendments import LOCAL_STEPS, Training, select_training
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.recipe import Recipe
 
 
 class TrainingProgress(Message, frozen=True):
-    # The outer optimizer's steps up to the head, and its rate in the next one.
+    # The outer optimizer's steps up to the head, with inherited ones, and its rate in the next.
     step_count: Unsigned
-    learning_rate_ppb: Unsigned
+    learning_rate: float
     # Both are None unless the program has the settings of `count_step_tokens`.
     # Of this run's final rounds.
-    final_token_count: Unsigned | None
-    # Over the rounds that are committed and not final. None also while there is none.
-    tokens_per_hour: Unsigned | None
+    final_token_count: int | None
+    # Of the committed rounds since the latest final one. None also while there is no such round.
+    tokens_per_second: float | None
 
 
 def count_step_tokens(recipe: Recipe) -> int | None:
     """Return the tokens of one local step. The built-in decoder's tokens are bytes."""
     settings = recipe.program.settings
     return settings.get("batch_size", 0) * settings.get("context_length", 0) or None
+
+
+def get_local_steps(recipe: Recipe, training: Training, round_number: int) -> int:
+    """Return the local steps of each contribution to that round."""
+    amended = (
+        item.change.local_steps for item in reversed(select_training(training, round_number))
+    )
+    return next(filter(None, amended), recipe.program.settings.get(LOCAL_STEPS, 1))
