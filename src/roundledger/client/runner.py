@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol, Self
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.memory_budget import MemoryBudget
+from roundledger.client.trace_files import TraceFiles
 from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.training.dataset import Dataset
@@ -90,8 +91,9 @@ class ProgramRunner:
         self._jobs: list[ComputeJob] = []
         self.limit_memory(MemoryBudget())
 
-    def limit_memory(self, budget: MemoryBudget) -> Self:
+    def limit_memory(self, budget: MemoryBudget, trace_files: TraceFiles | None = None) -> Self:
         """Call it before the first execution."""
+        self._trace_files = trace_files
         self._budget = budget
         self._suspension_permits = Semaphore(budget.suspended_count)
         return self
@@ -111,6 +113,8 @@ class ProgramRunner:
     def get_dispute_program(self, header: Header) -> Program:
         if not self._budget.allows_disputes:
             raise WithdrawalError("its trace does not fit this machine's memory")
+        if self._trace_files:
+            self._trace_files.check_space(self.program)
         return self.program
 
     async def execute_job(self, job: ComputeJob, weights: Weights, dataset: Dataset) -> Execution:

@@ -48,6 +48,7 @@ from roundledger.client.succession import (
     fetch_handover,
     follow_successor,
 )
+from roundledger.client.trace_files import TraceFiles
 from roundledger.client.verdict_reports import VerdictReports
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
@@ -169,7 +170,10 @@ async def join_run(
             if error := signing_history.read_error:
                 on_event(RequestFailed(f"{error}; it will be replaced"))
         invite_key = SigningKey(invitation.invite_key_seed)
+        trace_files = TraceFiles(state_directory)
+        resources.store_value = trace_files.store_value
         runner = _create_runner(machine, plan, programs, guard)
+        runner.limit_memory(plan.budget, trace_files)
         transport = HttpTransport(
             {},
             invitation.trust,
@@ -306,7 +310,7 @@ def _create_runner(
         engines.append(ComputeEngine(count, duty_cycle=machine.compute_duty_cycle(program, count)))
         if guard:
             engines[-1].verify_environment = guard.verify_never_changed
-    runner = ProgramRunner(programs[0], engines[0]).limit_memory(plan.budget)
+    runner = ProgramRunner(programs[0], engines[0])
     for program, engine in zip(programs[1:], engines[1:], strict=True):
         runner.add_device(program, engine)
     return runner

@@ -12,23 +12,17 @@ from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.codecs import create_codec
 from roundledger.training.jit import jit
+from roundledger.training.llama.cpu_attention import (
+    compute_attention,
+    compute_attention_gradients,
+    find_magnitude,
+)
 from roundledger.training.llama.dimensions import BLOCK_SIZE
 from roundledger.training.llama.model import ADAM_EPSILON, BETA1, BETA2, AdamState, Quantized
 from roundledger.training.llama.reference import arithmetic, layers, parameters
-from roundledger.training.llama.reference.arithmetic import MIN_MAGNITUDE
 from roundledger.training.values import Value, serialize_value
 
 CACHED_ELEMENTS = 2**16
-_MIN_MAGNITUDE_BITS = np.float32(MIN_MAGNITUDE).view(np.int32)
-
-
-@jit
-def _find_magnitude(values: Value) -> np.int32:
-    """Return the bits of the largest magnitude. Unlike one of floats, this maximum vectorizes."""
-    bits, magnitude = values.view(np.int32), _MIN_MAGNITUDE_BITS
-    for index in range(len(bits)):
-        magnitude = max(magnitude, np.int32(bits[index] & 0x7FFFFFFF))
-    return magnitude
 
 
 @jit
@@ -52,7 +46,7 @@ def _quantize_rows(values: Value, limbs: Value, scales: Value, first_row: int) -
             _combine_neighbors(rotated if stage else values[row], odd)
             _combine_neighbors(odd, rotated)
         rotated *= np.float32(0.125)
-        magnitude = np.int32(_find_magnitude(rotated)).view(np.float32)
+        magnitude = np.int32(find_magnitude(rotated)).view(np.float32)
         scales[first_row + row, 0] = magnitude * np.float32(1 / 127)
         factor = np.float32(1) / magnitude * limit
         for index in range(column_count):
@@ -97,7 +91,7 @@ def _sum_row_squares(gradient: Value, totals: Value) -> None:
     for row in range(len(gradient)):
         for index in range(len(squares)):
             squares[index] = gradient[row, index] * gradient[row, index]
-        biased_exponent = (_find_magnitude(squares) >> 23) - 29
+        biased_exponent = (find_magnitude(squares) >> 23) - 29
         inverse_unit = np.int32((254 - biased_exponent) << 23).view(np.float32)
         total = np.int64(0)
         for index in range(len(squares)):
@@ -189,6 +183,8 @@ FUNCTIONS: dict[str, Any] = {
     "multiply_matrices": partial(arithmetic.multiply_matrices, multiply_limbs=_multiply_limbs),
     "compute_row_squares": compute_row_squares,
     "compute_logit_gradient": compute_logit_gradient,
+    "compute_attention": compute_attention,
+    "compute_attention_gradients": compute_attention_gradients,
     "apply_adam": apply_adam,
     "load_segment": load_segment,
     "encode_segment": encode_segment,

@@ -23,8 +23,7 @@ def estimate_cpu_needs(dimensions: Dimensions) -> MemoryNeeds:
     # The CPU backend holds each product in int32 and in float32.
     step_bytes = _estimate_resident_bytes(dimensions, bytes_per_logit=10)
     state_bytes = 12 * dimensions.parameter_count
-    # A dispute keeps the step's first state, and every value of the step in main memory.
-    return MemoryNeeds(CPU_LIBRARY_BYTES + step_bytes, state_bytes, step_bytes + state_bytes)
+    return MemoryNeeds(CPU_LIBRARY_BYTES + step_bytes, state_bytes)
 
 
 def select_placement(

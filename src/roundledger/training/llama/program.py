@@ -34,6 +34,7 @@ from roundledger.training.llama.windows import (
 )
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 from roundledger.training.program import MemoryNeeds, Program, Setting, Settings
+from roundledger.training.step_trace import estimate_trace_bytes
 from roundledger.training.values import ResidentValue, Shape, Value, ValueType
 from roundledger.training.weights import Weights
 
@@ -100,10 +101,15 @@ class LlamaProgram(Program):
         name, placement = parse_device(self.device)
         free_bytes = read_free_bytes(name)
         if free_bytes is None:
-            return estimate_cpu_needs(self.dimensions)
-        placement, needs = select_placement(self.dimensions, placement, free_bytes, execution_count)
-        self.device = format_device(name, placement)
-        return needs
+            needs = estimate_cpu_needs(self.dimensions)
+        else:
+            placement, needs = select_placement(
+                self.dimensions, placement, free_bytes, execution_count
+            )
+            self.device = format_device(name, placement)
+        # This program's own graph would keep the present `device`.
+        trace_bytes = estimate_trace_bytes(LlamaProgram(self.recipe))
+        return needs._replace(dispute_bytes=trace_bytes.memory_bytes)
 
     def run_self_test(self) -> None:
         require_modules("torch")

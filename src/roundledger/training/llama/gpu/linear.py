@@ -47,12 +47,12 @@ PORTABLE_CONFIGS = {
 
 
 @triton.jit
-def load_blocks(pointers, mask, STRIDE: tl.constexpr):
+def load_blocks(pointers, mask, stride, IS_CONTIGUOUS: tl.constexpr):
     """Return a tuple of 64 vectors, so that each thread holds a whole block in registers."""
     columns = ()
-    if STRIDE != 1:
+    if not IS_CONTIGUOUS:
         for index in tl.static_range(TILE):
-            columns += (load_float(pointers + index * STRIDE, mask),)
+            columns += (load_float(pointers + index * stride, mask),)
     elif pointers.dtype.element_ty == tl.float32:
         for index in tl.static_range(0, TILE, 4):
             columns += load_four_words(pointers + index, mask)
@@ -81,16 +81,17 @@ def rotate_blocks(columns):
 
 @triton.jit
 def quantize_rows_kernel(
-    values, high_limbs, low_limbs, scales, magnitudes, column_count, row_stride,
-    COLUMN_STRIDE: tl.constexpr, LIMBS: tl.constexpr, ROWS: tl.constexpr, BLOCKS: tl.constexpr,
+    values, high_limbs, low_limbs, scales, magnitudes, column_count, row_stride, column_stride,
+    IS_CONTIGUOUS: tl.constexpr, LIMBS: tl.constexpr, ROWS: tl.constexpr, BLOCKS: tl.constexpr,
     PASS: tl.constexpr,
 ):  # fmt: skip
+    """Each variant compiles for 2 s, so the strides are run-time values."""
     threads = tl.arange(0, ROWS * BLOCKS)
     rows = get_program_index(0) * ROWS + threads // BLOCKS
     starts = (get_program_index(1) * BLOCKS + threads % BLOCKS) * TILE
     mask = starts < column_count
-    pointers = values + rows * row_stride + starts * COLUMN_STRIDE
-    blocks = rotate_blocks(load_blocks(pointers, mask, COLUMN_STRIDE))
+    pointers = values + rows * row_stride + starts * column_stride
+    blocks = rotate_blocks(load_blocks(pointers, mask, column_stride, IS_CONTIGUOUS))
     if PASS == STORE_PASS:
         magnitude = tl.load(magnitudes + rows).to(tl.float32, bitcast=True)
     else:
@@ -126,7 +127,7 @@ def quantize_rows(values, limb_count):
             quantize_rows_kernel,
             (row_count // tile_rows, cdiv(block_count, tile_blocks)),
             *(values, limbs[0], limbs[-1], scales, magnitudes, column_count, *values.stride()),
-            *(limb_count, tile_rows, tile_blocks, pass_kind.value),
+            *(values.is_contiguous(), limb_count, tile_rows, tile_blocks, pass_kind.value),
             num_warps=tile_rows * tile_blocks // 32,
         )
     return Quantized(limbs[0], scales, limbs[1] if limb_count == 2 else None)
