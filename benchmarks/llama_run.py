@@ -95,6 +95,7 @@ async def measure_dispute_seconds(local_run: LocalRun) -> float:
 
 
 async def train_and_download(owner: Owner, directory: Path, options: argparse.Namespace) -> dict:
+    device_options = f"--device={options.device}", f"--cpu-cores={options.cpu_cores}"
     events, cheater = [], build_cheater(owner)
     async with AsyncExitStack() as stack:
         local_run = await stack.enter_async_context(
@@ -107,7 +108,7 @@ async def train_and_download(owner: Owner, directory: Path, options: argparse.Na
             path = directory / f"host-{index}"
             arguments = ["join", format_invitation(invitation), f"--state-directory={path}"]
             child = start_child(
-                "roundledger", [*arguments, "--device=cpu"], log_path=path.with_suffix(".log")
+                "roundledger", [*arguments, *device_options], log_path=path.with_suffix(".log")
             )
             stack.push_async_callback(child.stop)
         observer, start_seconds = local_run.observer, time.monotonic()
@@ -186,6 +187,8 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=4, help="honest `join` processes")
     parser.add_argument("--rounds", type=int, default=10, help="final rounds")
     parser.add_argument("--replicas", type=int, default=3, help="replicas, and aggregators")
+    parser.add_argument("--device", default="cpu", help="of the honest hosts, such as cuda")
+    parser.add_argument("--cpu-cores", type=float, default=1, help="of each honest host")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         print_result(measure_run(Path(directory), options), options.json)

@@ -26,7 +26,8 @@ from tests.support.restores import imitate_volume_snapshot
 @pytest.fixture(scope="module")
 def finished_run(tmp_path_factory, model_path):
     path = tmp_path_factory.mktemp("llama")
-    result = measure_run(path, Namespace(model=str(model_path), hosts=2, rounds=4, replicas=1))
+    options = {"hosts": 2, "rounds": 4, "replicas": 1, "device": "cpu", "cpu_cores": 2}
+    result = measure_run(path, Namespace(model=str(model_path), **options))
     return path, result, RunDirectory(path / "run").read_run().manifest.owner_key.hex()
 
 

@@ -1,10 +1,12 @@
 """`init` signs the digests of two whole steps, and every device must match them."""
 
-from unittest.mock import Mock
+import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness import fleet_worker
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.models import signed_test
 from roundledger.owner.models.signed_test import SignedTest
@@ -47,6 +49,20 @@ def test_a_cpu_must_match_each_signed_digest(manifest, step_index):
     digests[step_index] = bytes(32)
     with pytest.raises(VerificationError, match=f"step {step_index} differently from the owner's"):
         verify_installed_program(load_program(manifest.recipe), manifest.program_digest, digests)
+
+
+def test_a_fleet_worker_checks_the_signed_digests(manifest, monkeypatch):
+    extensions = replace(manifest.extensions, self_test_digests=(bytes(32),) * 3)
+    body = Mock(
+        recipe=manifest.recipe, program_digest=manifest.program_digest, extensions=extensions
+    )
+    monkeypatch.setattr(asyncio, "open_unix_connection", AsyncMock(return_value=(None, None)))
+    monkeypatch.setattr(fleet_worker, "socket", Mock())
+    monkeypatch.setattr(
+        fleet_worker, "read_message", AsyncMock(return_value=Mock(manifest=Mock(body=body)))
+    )
+    with pytest.raises(VerificationError, match="differently from the owner's"):
+        asyncio.run(fleet_worker.serve_fleet(0, Mock(side_effect=AssertionError)))
 
 
 def test_a_successor_inherits_the_digests_only_of_the_same_steps(manifest):

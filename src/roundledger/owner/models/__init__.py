@@ -24,4 +24,4 @@ def prepare_model(run_directory: Path, settings: RunSettings) -> "ModelPreparati
     require_modules("huggingface_hub", "pyarrow", "tokenizers", "torch")
     from roundledger.owner.models.preparation import ModelPreparation
 
-    return ModelPreparation(run_directory, settings.model, settings.training)
+    return ModelPreparation(run_directory, settings.model, settings.training, settings.cluster)

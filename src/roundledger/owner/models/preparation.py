@@ -33,8 +33,8 @@ from roundledger.owner.models.sources import (
     read_stripe,
 )
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
-from roundledger.owner.placement import MAX_STRIPE_PARAMETERS
-from roundledger.owner.settings import ModelSettings, TrainingSettings
+from roundledger.owner.placement import choose_stripe_count
+from roundledger.owner.settings import ClusterSettings, ModelSettings, TrainingSettings
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError
@@ -69,9 +69,6 @@ TOKENIZER_PATTERNS = (*TOKENIZER_NAMES, NAMED_TEMPLATES_PATTERN)
 GENERATION_NAME = "generation_config.json"
 # Without a validation set, this share of the tokens is held out, up to the limit.
 HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
-# Small stripes take their optimizer steps in parallel, but each costs a request per host and round.
-# See journal/fixed-cost-of-a-stripe.md.
-SMALL_STRIPE_PARAMETERS, MAX_SMALL_STRIPE_COUNT = 2**25, 8
 # See journal/llama-program.md.
 FINE_TUNING_RATE_SHIFT = 9
 
@@ -82,7 +79,11 @@ class ModelPreparation:
     """Its constructor and `check_data` check all that they can before the hours of tokenizing."""
 
     def __init__(
-        self, run_directory: Path, model: ModelSettings, training: TrainingSettings
+        self,
+        run_directory: Path,
+        model: ModelSettings,
+        training: TrainingSettings,
+        cluster: ClusterSettings | None = None,
     ) -> None:
         patterns = [CONFIGURATION_NAME, GENERATION_NAME, *TOKENIZER_PATTERNS]
         path = locate_files(run_directory, model.source, patterns)
@@ -109,7 +110,9 @@ class ModelPreparation:
         )
         if model.tokenizer:
             self._tokenizer.check_delimiters()
-        self._training = _add_model_settings(training, configuration.build_settings())
+        self._training = _add_model_settings(
+            training, configuration.build_settings(), cluster or ClusterSettings()
+        )
         self._shards = ShardSpec(url=model.dataset_url)
         self._text_field, self._signs_self_test = model.text_field, model.sign_self_test
         validation = list_data_files(run_directory, model.validation_data)
@@ -226,7 +229,9 @@ class ModelPreparation:
         return data
 
 
-def _add_model_settings(training: TrainingSettings, settings: dict[str, int]) -> TrainingSettings:
+def _add_model_settings(
+    training: TrainingSettings, settings: dict[str, int], cluster: ClusterSettings
+) -> TrainingSettings:
     for name, value in settings.items():
         if (given := training.program_settings.get(name, value)) != value:
             raise ConfigurationError(
@@ -238,14 +243,10 @@ def _add_model_settings(training: TrainingSettings, settings: dict[str, int]) ->
         | settings
     )
     parameter_count = Dimensions(**{name: settings[name] for name in SETTINGS}).parameter_count
-    min_stripe_count = max(
-        min(-(-parameter_count // SMALL_STRIPE_PARAMETERS), MAX_SMALL_STRIPE_COUNT),
-        -(-parameter_count // MAX_STRIPE_PARAMETERS),
-    )
     return replace(
         training,
         program_settings=settings,
-        stripe_count=max(training.stripe_count, min_stripe_count),
+        stripe_count=choose_stripe_count(cluster, parameter_count, training.stripe_count),
     )
 
 

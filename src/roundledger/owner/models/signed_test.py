@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import torch
-
 from roundledger.network.runtime import count_usable_cores, read_memory_limit_bytes
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -15,7 +13,7 @@ from roundledger.training.llama.memory import estimate_cpu_needs
 from roundledger.training.program import format_gib
 from roundledger.training.registry import load_program
 
-# In parameters times tokens. OpenMP's idle threads spin, so a small model gets only one.
+# In parameters times tokens. A small model's operations are too short to divide.
 WORK_PER_THREAD, MAX_THREAD_COUNT = 2**36, 8
 
 
@@ -42,14 +40,10 @@ class SignedTest:
         """A wrong digest would lock every correct device out, so two executions must agree."""
         if self._inherited_digests:
             return self._inherited_digests
-        results, thread_count = [], torch.get_num_threads()
-        try:
-            torch.set_num_threads(self._thread_count)
-            for number in (1, 2):
-                report_note(f"Computing the self-test's steps on the CPU ({number} of 2).")
-                results.append(compute_test_digests(self._program))
-        finally:
-            torch.set_num_threads(thread_count)
+        results = []
+        for number in (1, 2):
+            report_note(f"Computing the self-test's steps on the CPU ({number} of 2).")
+            results.append(compute_test_digests(self._program, f"cpu:{self._thread_count}"))
         if results[0] != results[1]:
             raise VerificationError(
                 "two executions of the self-test's steps differ; check this machine's memory"
