@@ -2,7 +2,7 @@
 
 import asyncio
 
-from roundledger.protocol.api.participation import POLL_DUTIES
+from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES, EnrollRequest
 from roundledger.server.replica.leader import driver, entry_checks
 from tests.replica.cluster import HOSTS, ReplicaCluster
 
@@ -38,5 +38,19 @@ def test_other_tasks_run_between_the_signatures_of_a_long_report(monkeypatch):
         monkeypatch.setattr(entry_checks, "verify_signature", record_verification)
         await cluster.upload_headers(list(map(cluster.build_header, HOSTS)))
         assert events == ["signature", "callback"] * len(HOSTS)
+
+    cluster.run_scenario(run_scenario)
+
+
+def test_crowd_enrolls_in_a_few_round_trips_to_a_distant_leader():
+    cluster, indexes = ReplicaCluster(), range(200, 500)
+
+    async def run_scenario():
+        name = cluster.list_follower_names()[0]
+        requests = [EnrollRequest(cluster.keyed_run.build_enrollment(i)) for i in indexes]
+        cluster.network.delay_ms, start_seconds = (20, 20), cluster.loop.time()
+        replies = await asyncio.gather(*(cluster.call_node(name, ENROLL, r) for r in requests))
+        assert [reply.participant_index for reply in replies] == list(indexes)
+        assert cluster.loop.time() - start_seconds < 0.5
 
     cluster.run_scenario(run_scenario)

@@ -33,6 +33,7 @@ from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
+from roundledger.server.replica.api.proposal_batches import ProposalBatches
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
@@ -129,8 +130,9 @@ class Replica:
         self._passes = PassService(
             applier, signatures, partial(cluster.call_leader, peer_api.LEADER_PROPOSE)
         )
+        self._batches = ProposalBatches(cluster, self.service)
         self._writes = WriteService(
-            run, cluster, applier, signatures, history, final_rounds, voided
+            run, cluster, applier, signatures, history, final_rounds, voided, self._batches
         )
         self._rechecks = RecheckRequester(
             cluster, self.state, final_rounds, voided, self._writes.load_final_slot
@@ -182,6 +184,7 @@ class Replica:
                 partial(self._duties.run, self.log.is_available, self._cluster.role_changes),
                 self._feed.run,
                 self._passes.run,
+                self._batches.run,
                 self.gateway_backend.run,
                 self._rechecks.run,
                 RelatedRunPoller(self._cluster, self.state).run,

@@ -7,6 +7,7 @@ from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField
+from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.rpc import define_replica_endpoint
 from roundledger.protocol.signatures import Signature, Signed
 
@@ -58,6 +59,15 @@ class PassBatch(CheckedMessage, frozen=True):
     passes: tuple[Signed[AuditPass], ...]
 
 
+class BatchRequest(Message, frozen=True):
+    requests: tuple[nodes.ProposeRequest, ...]
+
+
+class BatchReply(CheckedMessage, frozen=True):
+    # One of the two for each request.
+    outcomes: tuple[tuple[nodes.ProposeReply | None, ErrorReply | None], ...]
+
+
 class CosignReply(Message, frozen=True):
     signature: Signature
 
@@ -79,9 +89,12 @@ class StateCheckRequest(CheckedMessage, frozen=True):
     log_index: Positive
 
 
-# These three are never forwarded again, so stale views of the leader cannot form a cycle.
+# These four are never forwarded again, so stale views of the leader cannot form a cycle.
 LEADER_PROPOSE = define_replica_endpoint(
     "leader_propose", nodes.ProposeRequest, nodes.ProposeReply, "A forwarded `propose`."
+)
+LEADER_PROPOSE_BATCH = define_replica_endpoint(
+    "leader_propose_batch", BatchRequest, BatchReply, "Several forwarded proposals."
 )
 LEADER_REPORT_STRIPES = define_replica_endpoint(
     "leader_report_stripes",

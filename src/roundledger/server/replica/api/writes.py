@@ -32,6 +32,7 @@ from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import Pacer
 from roundledger.server.referee_orders import verify_key_generation
 from roundledger.server.replica.api.permissions import check_proposer
+from roundledger.server.replica.api.proposal_batches import ProposalBatches
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
@@ -42,8 +43,8 @@ from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 VERIFICATIONS_PER_ITERATION = 32
-# Each is an entry with two signatures. Thousands at once would outlast an election timeout.
-MAX_CONCURRENT_ENROLLMENTS = 24
+# Each is an entry on every node. Thousands at once would delay the entries of the open round.
+MAX_CONCURRENT_ENROLLMENTS = 512
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
@@ -59,8 +60,10 @@ class WriteService:
         history: HistoryStore,
         final_rounds: FinalRounds,
         voided_passes: VoidedPasses,
+        batches: ProposalBatches,
     ) -> None:
         self._run = run
+        self._batches = batches
         self._cluster = cluster
         self._applier = applier
         self._state = applier.state
@@ -217,7 +220,10 @@ class WriteService:
 
     async def _propose(self, command: Command) -> str | None:
         """Return the ledger's rejection, if any, once this replica has applied the entry."""
-        reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
+        if isinstance(command, entries.Enroll):
+            reply = await self._batches.propose(ProposeRequest(command))
+        else:
+            reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
         await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
         return reply.rejection
 

@@ -27,6 +27,7 @@ from roundledger.network.peer_server import PeerServer
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
@@ -245,7 +246,8 @@ class GatewayPool:
 
     async def _schedule_request(self, request: endpoints.RelayRequest) -> endpoints.RelayReply:
         binding = self._replica.service.bindings.get(request.endpoint_name)
-        if binding and (route := binding.endpoint.route):
+        # Equal reads of the status are shared, and it must show an overload while that lasts.
+        if binding and (route := binding.endpoint.route) and binding.endpoint is not GET_STATUS:
             scheduler = self._schedulers[route.method]
             if not scheduler.try_start_turn(request.address):
                 await scheduler.wait_for_turn(request.address)
