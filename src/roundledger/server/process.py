@@ -21,6 +21,7 @@ import uvloop
 from msgspec.structs import replace
 
 from roundledger.concurrency import TaskScope
+from roundledger.ledger.table.compilation import load_imported_kernels
 from roundledger.network import runtime, tls
 from roundledger.network.http_server import HttpServer
 from roundledger.network.link_scheduler import LinkScheduler
@@ -67,7 +68,7 @@ def run_node(
 ) -> int:
     """Serve until SIGTERM or SIGINT, and return the exit status. The options override node.toml."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until it reloads the certificate.
-    runtime.limit_blas_threads()
+    runtime.limit_loaded_thread_pools()
     runtime.limit_malloc_arenas()
     directory = NodeDirectory(path)
     config = directory.read_config()
@@ -237,6 +238,7 @@ async def _serve_node(
     )
     context.constants.add_values(manifest=run, settings=config.settings, peer_key=identity.key)
     node = build_node(directory, config, context)
+    load_imported_kernels()  # The first entries would otherwise stall the event loop.
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     bind_host_match(node, directory, config)
     http_server, http_parts = _build_http_server(node, context, config, checks, link, certificate)

@@ -33,6 +33,7 @@ from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
+from roundledger.server.replica.api.progress import RankingService
 from roundledger.server.replica.api.proposal_batches import ProposalBatches
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
@@ -330,6 +331,7 @@ class Replica:
         self._witnesses.bind_endpoints(self.service)
         LostReplicaService(self._cluster).bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
+        RankingService(self.applier).bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)

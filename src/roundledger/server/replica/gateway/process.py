@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 import uvloop
 
+from roundledger.ledger.table.compilation import load_imported_kernels
 from roundledger.network import runtime
 from roundledger.network.child_processes import exit_with_parent
 from roundledger.network.http_pages import Page
@@ -132,6 +133,7 @@ def main() -> None:
     configure_logging(f"{setup.replica_name}/{setup.gateway_name}")
     logging.getLogger("roundledger.network").setLevel(logging.WARNING)
     runtime.skip_exit_collection()
+    load_imported_kernels()
     try:
         uvloop.run(_serve_clients(setup))
     except Exception:
