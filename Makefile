@@ -3,7 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 INTEGRATION_INSTALLED := .venv/.integration-installed
 COMPILED := .venv/.compiled
-TRAINING := src/roundledger/training
+KERNEL_PACKAGES := $(addprefix src/roundledger/,training ledger planning)
 PRINT_WORKER_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores() + 1)
 
 .PHONY: install install-integration demo test test-full test-integration lint
@@ -16,9 +16,9 @@ $(INSTALLED): pyproject.toml requirements.lock
 	touch $@
 
 # Numba never removes the cached kernels of earlier versions of the source.
-$(COMPILED): $(INSTALLED) $(shell find $(TRAINING) -name '*.py')
-	find $(TRAINING) -name '*.nb[ci]' -delete
-	$(BIN)/python -m roundledger.training.warmup
+$(COMPILED): $(INSTALLED) $(shell find $(KERNEL_PACKAGES) -name '*.py')
+	find $(KERNEL_PACKAGES) -name '*.nb[ci]' -delete
+	$(BIN)/python -m roundledger.server.warmup
 	touch $@
 
 demo: install

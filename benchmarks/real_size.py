@@ -68,6 +68,7 @@ def parse_options() -> argparse.Namespace:
     add("--referee", help="a machine for the referee; default: referees share the servers")
     add("--retention-rounds", type=int, help="archive only sums, after this many rounds")
     add("--archives", nargs="+", type=Path, default=[], help="TOML files of archive settings")
+    add("--mirror", type=Path, help="a TOML file of mirror settings")
     add("--machine", help="this machine's entry of --servers")
     add("--share", nargs=2, type=int, default=(0, 1), metavar=("INDEX", "COUNT"))
     add("--host-processes", type=int, help="per machine; choose a count coprime to COUNT")

@@ -34,6 +34,7 @@ class CallTime(Struct, frozen=True, tag=True):
     seconds: float
     # False if the call failed, or was cancelled because another one answered first.
     is_answered: bool
+    downloaded_bytes: int
 
 
 class LedgerRecord(Struct):

@@ -127,6 +127,7 @@ class Timeline:
             name: {
                 "count": len(items),
                 "unanswered_count": sum(not item.is_answered for item in items),
+                "downloaded_bytes": sum(item.downloaded_bytes for item in items),
                 "median_seconds": median(item.seconds for item in items),
                 "p99_seconds": float(np.quantile([item.seconds for item in items], 0.99)),
             }

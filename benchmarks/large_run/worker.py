@@ -21,8 +21,9 @@ from roundledger.harness.behaviors.base import BehaviorContext
 from roundledger.harness.fleet_messages import WorkerCommand
 from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
-from roundledger.protocol.api.stripes import GET_DELTA
+from roundledger.protocol.api.stripes import GET_DELTA, ByteRange
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.mirror import GET_MIRROR_OBJECT
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.training.layout import get_delta_bytes
@@ -67,13 +68,14 @@ class SlotTimer:
         *,
         timeout_ms: int,
     ) -> ReplyT:
-        start, is_answered = time.time(), False
+        start, reply = time.time(), None
         try:
             reply = await self._transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
-            is_answered = True
         finally:
-            self._write_record(CallTime(endpoint.name, time.time() - start, is_answered))
-        if endpoint.name == GET_DELTA.name:
+            seconds = time.time() - start
+            byte_count = len(reply.data) if isinstance(reply, ByteRange) else 0
+            self._write_record(CallTime(endpoint.name, seconds, reply is not None, byte_count))
+        if endpoint.name in (GET_DELTA.name, GET_MIRROR_OBJECT.name):
             self._delta_time = time.time()
         return reply
 

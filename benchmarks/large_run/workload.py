@@ -26,7 +26,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.settings import ArchiveSettings, MirrorSettings
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.codecs import create_codec
@@ -113,8 +113,7 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
         ),
     )
     owner = create_run(path, settings)
-    if archives := [read_settings(file, ArchiveSettings) for file in options.archives]:
-        _assign_archives(owner, archives, options.retention_rounds)
+    _assign_buckets(owner, options)
     return owner
 
 
@@ -135,20 +134,22 @@ def _build_round_settings(options: argparse.Namespace) -> RoundSettings:
     )
 
 
-def _assign_archives(
-    owner: Owner, archives: list[ArchiveSettings], retention_rounds: int | None
-) -> None:
+def _assign_buckets(owner: Owner, options: argparse.Namespace) -> None:
     """The groups are disjoint, so each can have an archive server of its own."""
+    archives = [read_settings(file, ArchiveSettings) for file in options.archives]
+    mirror = options.mirror and read_settings(options.mirror, MirrorSettings)
     for index in range(owner.run.manifest.aggregator_count):
         directory = owner.directory.get_node_directory(NodeRole.AGGREGATOR.format_name(index))
-        config, archive = directory.read_config(), archives[index // COPY_COUNT % len(archives)]
-        aggregator = replace(
-            config.settings.aggregator,
-            archive=archive,
-            is_archive_replicated=True,
-            retention_rounds=retention_rounds,
-            archive_sums=bool(retention_rounds),
-        )
+        config = directory.read_config()
+        aggregator = replace(config.settings.aggregator, mirror=mirror)
+        if archives:
+            aggregator = replace(
+                aggregator,
+                archive=archives[index // COPY_COUNT % len(archives)],
+                is_archive_replicated=True,
+                retention_rounds=options.retention_rounds,
+                archive_sums=bool(options.retention_rounds),
+            )
         directory.write_config(
             replace(config, settings=replace(config.settings, aggregator=aggregator))
         )
