@@ -16,7 +16,7 @@ from statistics import fmean
 
 from benchmarks.reporting import create_parser, print_result
 from roundledger.ledger.audits.pardons import list_offenders
-from roundledger.ledger.audits.pool import TOTAL_SHARE
+from roundledger.ledger.audits.shares import TOTAL_SHARE
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.fleet import Workload

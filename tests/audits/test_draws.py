@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
 from roundledger.ledger.audits.duties import group_audit_tasks, list_referee_audits
 from roundledger.ledger.audits.hooks import count_backlog_rounds
-from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_cap_size, compute_shares
+from roundledger.ledger.audits.shares import TOTAL_SHARE, compute_ready_shares
 from roundledger.ledger.audits.state import AuditorPool, AuditPhase
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
@@ -97,9 +97,9 @@ def test_no_weight_or_outage_lifts_five_keys_of_100_above_the_cap(
     honest_weight, ready_count, expected
 ):
     weights = dict.fromkeys(range(100), honest_weight) | dict.fromkeys(range(5), 10**12)
-    pool = AuditorPool(ready=dict.fromkeys(range(ready_count)), fleet_size=100)
-    shares = compute_shares(pool.ready, weights, compute_cap_size(pool))
-    assert sum(shares.values()) / TOTAL_SHARE == pytest.approx(1)
+    pool = AuditorPool(ready=dict.fromkeys(range(ready_count)), fleet_size=100, weights=weights)
+    shares = compute_ready_shares(pool, list(pool.ready))
+    assert sum(shares) / TOTAL_SHARE == pytest.approx(1)
     assert sum(shares[index] for index in range(5)) / TOTAL_SHARE == pytest.approx(
         expected, abs=0.001
     )

@@ -1,10 +1,12 @@
 """Which contributions a sampled version 2 run audits, and which ones a pass covers."""
 
-from roundledger.ledger.audits import pool
+import numpy as np
+
 from roundledger.ledger.audits.coverage import is_coverage_due, is_covered
 from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks, list_referee_audits
 from roundledger.ledger.audits.hooks import count_backlog_rounds
+from roundledger.ledger.audits.shares import TOTAL_SHARE, compute_shares
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.table.layout import RowSet
 from roundledger.ledger.table.views import get_contribution
@@ -180,9 +182,8 @@ def test_new_host_and_redundant_reinstatement_leave_the_pool_and_its_draws_valid
 
 
 def test_pool_that_is_too_small_for_the_cap_has_equal_shares():
-    expected = dict.fromkeys(range(7), pool.TOTAL_SHARE // 7)
-    assert pool.compute_shares(range(7), {0: 100}, cap_size=100) == expected
-    assert pool.compute_shares((), {}, cap_size=0) == {}
+    shares, _ = compute_shares(np.arange(7), np.array([100] + [0] * 6), cap_size=100)
+    assert shares.tolist() == [TOTAL_SHARE // 7] * 7
 
 
 def test_two_counted_passes_need_no_repeat_draw():

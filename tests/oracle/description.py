@@ -62,7 +62,7 @@ def describe_common(state):
     return {
         **list_fields(state, "audits", "rounds", "participants", "manifest"),
         **list_fields(audits, "table", "pool", *set_names),
-        **list_fields(audits.pool, "dealt_counts"),
+        **list_fields(audits.pool, "dealt_counts", "target_shares", "balances"),
         "participants": [(key, get_enrollment(item)) for key, item in state.participants.items()],
         "pending": [
             (get_audit(audit), [(key, get_assignment(i)) for key, i in audit.assignments.items()])
@@ -85,7 +85,10 @@ def describe_state(state):
             ],
         }
 
-    counts = zip(table.participant_rows, table.participants["drawn_count"].tolist(), strict=True)
+    def get_nonzero(name):
+        values = zip(table.participant_rows, table.participants[name].tolist(), strict=True)
+        return {index: value for index, value in values if value}
+
     return describe_common(state) | {
         "rounds": [
             describe_round(item, attrgetter("audits.withdrawn_indexes"), describe_sets(item.audits))
@@ -95,7 +98,7 @@ def describe_state(state):
             table.list_ids(table.list_members(row_set))
             for row_set in (RowSet.UNDRAWN_REPEAT, RowSet.UNASSIGNED)
         ],
-        "drawn_counts": {index: count for index, count in counts if count},
+        "allocated": [get_nonzero(name) for name in ("drawn_count", "target_share", "balance")],
     }
 
 
@@ -114,8 +117,10 @@ def describe_frozen_state(state):
         }
         return describe_round(round_, list_withdrawn, sets)
 
+    pool = state.audits.pool
+    balances = {index: value for index, value in pool.balances.items() if value}
     return describe_common(state) | {
         "rounds": list(map(describe_frozen_round, state.rounds.values())),
         "ordered_ids": [list(state.audits.undrawn_repeats), list(state.audits.unassigned_ids)],
-        "drawn_counts": state.audits.pool.dealt_counts,
+        "allocated": [pool.dealt_counts, pool.target_shares, balances],
     }

@@ -30,6 +30,7 @@ from roundledger.owner.settings import (
     TrainingSettings,
 )
 from roundledger.owner.signing import Owner
+from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.identifiers import (
@@ -117,6 +118,7 @@ def run_demo(settings: DemoSettings, text: bytes, directory: Path, view: DemoVie
     recipe = owner.run.manifest.recipe
     view.show_stage("Loading compiled kernels (the first run compiles them)")
     compile_kernels([recipe.update_codec])
+    load_ledger_kernels()
     program, dataset = load_program(recipe), WholeDataset(text)
     initial_loss = program.compute_loss(build_initial_weights(program), dataset)
     faults = _plan_faults(settings, program)

@@ -36,6 +36,7 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.signing import Owner
+from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.identifiers import (
@@ -92,6 +93,7 @@ def run_scenario(
     if scenario.lean_rate:
         check_program(load_program(owner.run.manifest.recipe))
     compile_kernels([owner.run.manifest.recipe.update_codec])
+    load_ledger_kernels()
     observed = uvloop.run(_run_load(scenario, owner, node_faults, reader_cores, report_progress))
     report_progress("checking the history")
     violations = [str(violation) for violation in check_history(history_directory)]

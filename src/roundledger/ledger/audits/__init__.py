@@ -4,7 +4,8 @@ hooks, commands, finalization    the entry points of the transition
 lifecycle                        the phases of a contribution's audit
 passes, standing                 what a pass changes, and when it stands
 coverage                         the audits that a sampled run adds to its sample
-pool, allocation, eligibility    whom a draw covers, and with what weight
+pool, eligibility                whom a draw covers
+shares, allocation               with what weight
 draw_generator, round_secrets    the draws, given the rounds' secrets
 draws, timeouts                  applying their logged results, and taking audits away
 draw_inputs, draw_check          the facts that a draw names, and its check against the secret

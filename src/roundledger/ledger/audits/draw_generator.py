@@ -16,11 +16,10 @@ from roundledger.ledger.audits.allocation import count_positions
 from roundledger.ledger.audits.draw_inputs import build_draws
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.pool import (
-    TOTAL_SHARE,
     compute_cap_size,
-    compute_shares,
     is_pool_depleted,
 )
+from roundledger.ledger.audits.shares import TOTAL_SHARE, compute_share_ends
 from roundledger.ledger.audits.state import Allocation
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.compilation import kernel, rule
@@ -163,15 +162,12 @@ class _PoolVersion:
         self.version = state.audits.pool.version
         self._state = state
         self._usable_rounds: dict[RoundNumber, bool] = {}
-        indexes = np.sort(np.fromiter(state.audits.pool.ready, np.int64))
-        self._indexes = indexes.tolist()
+        self._indexes = sorted(state.audits.pool.ready)
         self.auditors = state.table.find_participants(self._indexes)
 
     @cached_property
     def share_ends(self) -> Integers:
-        pool = self._state.audits.pool
-        shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
-        return np.array([0, *(shares.get(index, 0) for index in self._indexes)]).cumsum()
+        return compute_share_ends(self._state.audits.pool, self._indexes)
 
     def verify_columns(self) -> None:
         """A draw's digest covers the state's dictionaries, and not their copies in the table."""

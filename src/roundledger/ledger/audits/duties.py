@@ -126,6 +126,8 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
             rows = table.find_rows(read_column(passes, "body.contribution_id"))
             rows = rows[rows != MISSING]
             rows = rows[table.contributions["audit_reason"][rows] <= ReasonCode.SCREEN.value]
+            if not len(rows):
+                return []
             return table.list_indexes(table.list_assignments(rows, Status.ASSIGNED)[1]["auditor"])
         case RevealBeacon():
             drawn = (i for i in state.audits.final_audits.values() if i.drawn_ms == state.time_ms)

@@ -8,14 +8,12 @@ from collections.abc import Iterator
 
 from roundledger.ledger.audits.pardons import is_round_pardoned
 from roundledger.ledger.audits.pool import (
-    ShareTable,
-    compute_cap_size,
-    compute_shares,
     is_pool_depleted,
 )
+from roundledger.ledger.audits.shares import compute_share_ends
 from roundledger.ledger.audits.state import FinalAudit, FinalRange
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.ledger.table.layout import Records
+from roundledger.ledger.table.layout import Integers, Records
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header, Slot, hash_header
@@ -118,7 +116,7 @@ def find_final_audit(state: LedgerState, audit_pass: AuditPass) -> FinalAudit | 
 
 
 def _draw_auditor(
-    state: LedgerState, table: ShareTable, audit: FinalAudit
+    state: LedgerState, ready: list[ParticipantIndex], share_ends: Integers, audit: FinalAudit
 ) -> ParticipantIndex | None:
     header, participants = audit.target.header.body, state.participants
     slot = header.slot
@@ -138,9 +136,10 @@ def _draw_auditor(
         return int.from_bytes(hash_values("final-auditor", state.run_id, *values)[:8])
 
     for trial in range(_MAX_TRIAL_COUNT):
-        if is_candidate(index := table.find_auditor(compute_point(trial))):
+        point = compute_point(trial) % int(share_ends[-1])
+        if is_candidate(index := ready[share_ends.searchsorted(point, "right") - 1]):
             return index
-    candidates = sorted(filter(is_candidate, state.audits.pool.ready))
+    candidates = list(filter(is_candidate, ready))
     return candidates[compute_point(_MAX_TRIAL_COUNT) % len(candidates)] if candidates else None
 
 
@@ -153,9 +152,9 @@ def draw_final_auditors(state: LedgerState) -> None:
         if audit.auditor_index not in pool.ready or audit.drawn_ms <= start_ms
     ]
     if due and not is_pool_depleted(pool):
-        table = ShareTable(compute_shares(pool.ready, pool.weights, compute_cap_size(pool)))
+        share_ends = compute_share_ends(pool, ready := sorted(pool.ready))
         for audit in due:
-            audit.auditor_index = _draw_auditor(state, table, audit)
+            audit.auditor_index = _draw_auditor(state, ready, share_ends, audit)
             audit.drawn_ms, audit.needs_referee = state.time_ms, audit.auditor_index is None
 
 

@@ -1,11 +1,9 @@
-"""The auditors that draws cover, and their capped shares.
+"""The auditors that draws cover.
 
 See journal/audits-at-acceptance.md for the attack that each rule prevents.
 """
 
-from bisect import bisect_right
-from collections.abc import Iterable, Mapping
-from itertools import accumulate, repeat
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -15,7 +13,6 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 
-TOTAL_SHARE = 2**32
 # No key's share exceeds this percentage of 1 / `compute_cap_size`.
 MAX_SHARE_PERCENT = 250
 # `fleet_size` is the most auditors that were online within this many round lengths.
@@ -24,16 +21,6 @@ PEAK_ROUND_COUNT = 40
 MIN_READY_DIVISOR = 8
 # A visitor of under ten rounds stays below this, although its departure is noticed late.
 ESTABLISHED_ROUND_COUNT = 12
-
-
-class ShareTable:
-    def __init__(self, shares: Mapping[ParticipantIndex, int]) -> None:
-        self._indexes = sorted(shares)
-        self._ends = list(accumulate(map(shares.__getitem__, self._indexes)))
-        self.total = self._ends[-1]
-
-    def find_auditor(self, point: int) -> ParticipantIndex:
-        return self._indexes[bisect_right(self._ends, point % self.total)]
 
 
 def is_pool_short(pool: AuditorPool) -> bool:
@@ -62,37 +49,6 @@ def compute_cap_size(pool: AuditorPool) -> int:
     audits to the slow keys than they can run. 5% of the keys still hold under 16% of the shares.
     """
     return -(-(2 * pool.fleet_size + len(pool.ready)) // 3)
-
-
-def compute_shares(
-    auditor_indexes: Iterable[ParticipantIndex],
-    weights: Mapping[ParticipantIndex, int],
-    cap_size: int,
-) -> dict[ParticipantIndex, int]:
-    """Divide `TOTAL_SHARE` by weight. What exceeds the cap goes to the others, weighted or not."""
-    # Two stable sorts of integers are faster than one of pairs.
-    ranking = sorted(auditor_indexes, reverse=True)
-    if not ranking:
-        return {}
-    weights = dict(zip(ranking, map(weights.get, ranking, repeat(0)), strict=True))
-    ranking.sort(key=weights.__getitem__, reverse=True)
-    max_share = TOTAL_SHARE * MAX_SHARE_PERCENT // (100 * cap_size)
-    max_share = max(max_share, TOTAL_SHARE // len(ranking))
-    remaining_share, remaining_weight = TOTAL_SHARE, sum(weights.values())
-    shares = {}
-    for rank, index in enumerate(ranking):
-        if remaining_weight:
-            weight = weights[index]
-            share = remaining_share * weight // remaining_weight
-            remaining_weight -= weight
-        else:
-            share = remaining_share // (len(ranking) - rank)
-        if share > max_share:
-            share = max_share
-        remaining_share -= share
-        if share:
-            shares[index] = share
-    return shares
 
 
 def record_peak(peaks: list[tuple[int, int]], size: int, time_ms: int, round_ms: int) -> None:

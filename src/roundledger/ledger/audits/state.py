@@ -35,7 +35,7 @@ class Allocation(Struct):
     # In ascending order. A secret permutation maps a host's rank to one of the positions.
     host_indexes: list[ParticipantIndex]
     position_count: int = field(name="card_count")
-    # By auditor index: its part of the positions, out of `pool.TOTAL_SHARE`.
+    # By auditor index: its part of the positions, out of `shares.TOTAL_SHARE`.
     shares: dict[ParticipantIndex, int]
     # The `pool.compute_cap_size` that capped the shares.
     cap_size: int
@@ -94,9 +94,6 @@ class AuditorPool(Struct):
     established_size: int = 0
     weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
-    # For the newest allocation: each key's share by weight, and its positions before the cap.
-    target_shares: dict[ParticipantIndex, int] = field(default_factory=dict)
-    balances: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
 class DisprovedPass(Struct, frozen=True):

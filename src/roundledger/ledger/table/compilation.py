@@ -56,12 +56,16 @@ class TypedKernel(Kernel[P, R]):
             dispatcher.disable_compile()
         return dispatcher
 
+    def interpret(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        """Run it as Python, whose integers have no bound. It must call no rule."""
+        return self._function(*args, **kwargs)
+
     def load(self) -> None:
         if not self._dispatcher.signatures:
             raise TypeError(f"{self._function.__name__} has a generic parameter")
 
 
-def kernel(function: Callable[P, R]) -> Kernel[P, R]:
+def kernel(function: Callable[P, R]) -> TypedKernel[P, R]:
     """Compile a function that Python calls. It allocates nothing, and keeps the GIL."""
     _ENTRY_POINTS.append(compiled := TypedKernel(function, **_OPTIONS))
     return compiled

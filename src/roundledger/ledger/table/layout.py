@@ -212,7 +212,9 @@ PARTICIPANT = _define_record(
     # The final rounds with its work that no `FinalRange` has covered. 0: there are none.
     first_final_round="i8",
     last_final_round="i8",
-    # Its draws of required audits since the newest round opened.
+    # For the newest allocation: its share by weight, its positions before the cap, and its draws.
+    target_share="i8",
+    balance="i8",
     drawn_count="i4",
     # Its queue, in order of assignment.
     **_SEGMENT,

@@ -65,7 +65,7 @@ class RoundRows:
     def __eq__(self, other: object) -> bool:
         return isinstance(other, RoundRows) and other.round_number == self.round_number
 
-    def locate_row(self) -> tuple[dict[str, "memoryview[Any]"], int]:
+    def locate_row(self) -> tuple["Columns", int]:
         columns = self.table.round_columns
         return columns, self.round_number - columns["round_number"][0]
 
@@ -105,9 +105,16 @@ def _resize_array(array: Records, used_length: int, length: int) -> Records:
     return resized
 
 
-def _map_columns(array: Records) -> dict[str, "memoryview[Any]"]:
-    """A memoryview returns a Python value five times as fast as the array does."""
-    return {name: array[name].data for name in array.dtype.names or () if name != "padding"}
+class Columns(dict[str, "memoryview[Any]"]):
+    """The fields of an array, by name. A memoryview returns a Python value five times as fast."""
+
+    __slots__ = ("_array",)
+
+    def __init__(self, array: Records) -> None:
+        self._array = array
+
+    def __missing__(self, name: str) -> "memoryview[Any]":
+        return self.setdefault(name, self._array[name].data)
 
 
 class Table:
@@ -225,7 +232,7 @@ class Table:
         rounds = self.arrays.rounds
         rounds = _resize_array(rounds, len(rounds), len(rounds) + 1)
         rounds["round_number"][-1] = round_number
-        self.arrays, self.round_columns = self.arrays._replace(rounds=rounds), _map_columns(rounds)
+        self.arrays, self.round_columns = self.arrays._replace(rounds=rounds), Columns(rounds)
         return self.get_round_rows(round_number)
 
     def add_contributions(self, encoded_headers: Sequence[bytes]) -> Records:
@@ -337,8 +344,8 @@ class Table:
 
     def _set_arrays(self, arrays: Arrays) -> None:
         self.arrays = arrays
-        self.columns = _map_columns(arrays.contributions)
-        self.assignment_columns = _map_columns(arrays.assignments)
-        self.participant_columns = _map_columns(arrays.participants)
-        self.round_columns = _map_columns(arrays.rounds)
-        self.totals = _map_columns(arrays.totals)
+        self.columns = Columns(arrays.contributions)
+        self.assignment_columns = Columns(arrays.assignments)
+        self.participant_columns = Columns(arrays.participants)
+        self.round_columns = Columns(arrays.rounds)
+        self.totals = Columns(arrays.totals)

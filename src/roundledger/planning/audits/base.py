@@ -58,7 +58,8 @@ def compute_batch_interval_ms(state: LedgerState) -> int:
 
 def compute_plan_interval_ms(state: LedgerState) -> int:
     """Return the spacing of even urgent draws, which lets several acceptances share an entry."""
-    return min(_compute_max_delay_ms(state), compute_batch_interval_ms(state))
+    max_delay_ms = max(_compute_max_delay_ms(state), compute_batching_ms(state))
+    return min(max_delay_ms, compute_batch_interval_ms(state))
 
 
 class AuditPlanner(ABC):
