@@ -13,9 +13,9 @@ from roundledger.ledger.table.layout import Integers, RowSet, Status
 from roundledger.ledger.table.operations import set_memberships
 from roundledger.ledger.table.storage import Table
 from roundledger.ledger.table.views import get_contribution
-from roundledger.protocol.amendments import LOCAL_STEPS, select_training
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.progress import get_local_steps
 
 
 def _list_keys(table: Table, rows: Integers, status: Status) -> list[tuple[ParticipantIndex, ...]]:
@@ -43,16 +43,9 @@ def list_final_contributions(state: LedgerState, round_: Round) -> tuple[FinalCo
     )
 
 
-def _get_local_steps(state: LedgerState, round_: Round) -> int:
-    training = select_training(state.training_amendments, round_.round_number)
-    amended = [item.change.local_steps for item in training if item.change.local_steps]
-    setting = state.manifest.recipe.program.settings.get(LOCAL_STEPS, 1)
-    # A plug-in can give its setting of that name another type.
-    return amended[-1] if amended else setting if isinstance(setting, int) else 1
-
-
 def _credit_work(state: LedgerState, round_: Round, rows: Integers) -> None:
-    table, step_count = state.table, _get_local_steps(state, round_)
+    table, recipe = state.table, state.manifest.recipe
+    step_count = get_local_steps(recipe, state.training_amendments, round_.round_number)
     items, participants = table.contributions.take(rows), table.participants
     participants["credited_round_count"][items["host"]] += 1
     np.add.at(participants["executed_step_count"], items["executor"], step_count)

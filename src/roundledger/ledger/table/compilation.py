@@ -49,7 +49,9 @@ class TypedKernel(Kernel[P, R]):
 
     @cached_property
     def _dispatcher(self) -> Any:
-        dispatcher, annotations = super()._dispatcher, self._function.__annotations__
+        # The inherited property would show other threads a dispatcher that still compiles.
+        inherited = vars(Kernel)["_dispatcher"]
+        dispatcher, annotations = inherited.func(self), self._function.__annotations__
         signature = [_convert_annotation(annotations[i]) for i in annotations if i != "return"]
         if None not in signature:
             dispatcher.compile(tuple(signature))

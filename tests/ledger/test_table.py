@@ -1,0 +1,70 @@
+"""The table's kernels, views and encoding. `tests/oracle` compares the rules on it."""
+
+import numpy as np
+import pytest
+from numba.core.dispatcher import Dispatcher
+
+from roundledger.ledger.state import decode_state, encode_state
+from roundledger.ledger.table.compilation import TypedKernel
+from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.protocol.errors import DecodingError
+from tests.audits.script import AuditScript
+
+
+def count_values(values: Integers) -> int:
+    return len(values)
+
+
+def test_no_thread_sees_a_kernel_before_its_signature_is_fixed(monkeypatch):
+    kernel, compile_signature, seen = TypedKernel(count_values), Dispatcher.compile, []
+
+    def observe_compilation(dispatcher, signature):
+        seen.append("_dispatcher" in vars(kernel))
+        return compile_signature(dispatcher, signature)
+
+    monkeypatch.setattr(Dispatcher, "compile", observe_compilation)
+    assert kernel(np.arange(6)[::2]) == 3
+    assert seen == [False]
+
+
+def test_views_of_a_final_round_keep_their_values_while_the_table_shrinks():
+    script = AuditScript(3, 2)
+    script.run_rounds()
+    script.answer_audits()
+    round_, contribution = script.state.rounds[1], script.get_contribution(1, 2)
+    expected = contribution.signed_header, contribution.audits.auditor_indexes
+    for _ in range(5):
+        script.settle_rounds()
+        script.run_rounds()
+    assert (contribution.signed_header, contribution.audits.auditor_indexes) == expected
+    assert round_.list_ordered_headers()[2] == expected[0]
+    assert len(script.state.table.headers) == 3
+
+
+def test_size_of_the_state_does_not_grow_with_the_final_rounds():
+    script, sizes = AuditScript(20, 4), []
+    for _ in range(60):
+        script.run_rounds()
+        script.answer_audits()
+        script.settle_rounds()
+        sizes.append(len(encode_state(script.state)))
+    assert sizes[-1] <= sizes[20] + 100
+
+
+def test_wrong_row_raises_instead_of_touching_other_memory():
+    script = AuditScript(1, 2)
+    script.open_round()
+    script.accept_hosts()
+    script.state.table.contributions["executor"] = 2**30
+    with pytest.raises(IndexError):
+        script.run_planner()
+
+
+def test_table_whose_lengths_disagree_is_not_decoded():
+    script = AuditScript(2, 2)
+    script.run_rounds()
+    table = script.state.table
+    assert decode_state(encode_state(script.state)).table.count_members(RowSet.PENDING) == 2
+    table.totals["queue_length"][0] = len(table.arrays.queues) + 1
+    with pytest.raises(DecodingError, match="lengths"):
+        decode_state(encode_state(script.state))
