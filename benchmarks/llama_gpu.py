@@ -6,22 +6,30 @@ The baseline runs eagerly, with SDPA, clipping and fused Adam. Exact steps inclu
 import argparse
 import resource
 import statistics
+import tempfile
 import time
 from functools import partial
+from pathlib import Path
 
 import torch
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from benchmarks.llama_models import RANDOM_TOKENS, SHAPES, create_program
 from benchmarks.reporting import create_parser, measure_seconds, print_progress, print_result
+from roundledger.client.trace_files import TraceFiles
 from roundledger.protocol.contributions import Slot
 from roundledger.training.device_test import compute_test_digests
-from roundledger.training.execution import iterate_contribution
+from roundledger.training.execution import (
+    execute_contribution,
+    iterate_contribution,
+    run_to_completion,
+)
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.model import BETA1, BETA2
 from roundledger.training.llama.program import LlamaProgram
 from roundledger.training.registry import build_initial_weights
 from roundledger.training.self_test import verify_program
+from roundledger.training.step_trace import StepTrace
 from roundledger.training.weights import Weights
 
 GIB = 2**30
@@ -80,6 +88,19 @@ def read_peak_memory() -> dict[str, float]:
     }
 
 
+def measure_dispute(program: LlamaProgram) -> dict:
+    """Trace the second step as a party does, with its files in the temporary directory."""
+    weights, files = build_initial_weights(program), TraceFiles(Path(tempfile.gettempdir()))
+    inputs = program, Slot(1, weights.digest, 0), weights, RANDOM_TOKENS
+    expected, trace = execute_contribution(*inputs), StepTrace(*inputs, 1, files.store_value)
+    torch.cuda.empty_cache()
+    torch.cuda.reset_peak_memory_stats()
+    seconds = measure_seconds(lambda: run_to_completion(trace.run_steps()))
+    is_equal = trace.compute_state_digest(program.count_operations(1)) == expected.step_digests[1]
+    reserved_gib = read_peak_memory()["reserved_gib"]
+    return {"seconds": seconds, "equals_fused_step": is_equal, "reserved_gib": reserved_gib}
+
+
 def measure_speed(program: LlamaProgram, options: argparse.Namespace) -> dict:
     variants = {"exact": partial(time_exact_steps, program, build_initial_weights(program))}
     if options.baseline:
@@ -115,6 +136,7 @@ def main() -> None:
     parser.add_argument("--device", default="cuda", help="such as cuda/host-gradients")
     parser.add_argument("--memory-gib", type=float, help="limit PyTorch's GPU memory")
     parser.add_argument("--baseline", action="store_true", help="also time Transformers")
+    parser.add_argument("--dispute", action="store_true", help="also trace one step")
     options = parser.parse_args()
     if options.memory_gib:
         total_bytes = torch.cuda.get_device_properties(0).total_memory
@@ -131,7 +153,10 @@ def main() -> None:
     start = measure_start(program)
     print_progress(f"start on {program.device}: {start}")
     result = {"gpu": torch.cuda.get_device_name(), "device": program.device, "start": start}
-    print_result(result | measure_speed(program, options), options.json)
+    result |= measure_speed(program, options)
+    if options.dispute:
+        result["dispute"] = measure_dispute(program)
+    print_result(result, options.json)
 
 
 if __name__ == "__main__":

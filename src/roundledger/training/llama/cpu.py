@@ -186,6 +186,7 @@ FUNCTIONS: dict[str, Any] = {
     "compute_attention": compute_attention,
     "compute_attention_gradients": compute_attention_gradients,
     "apply_adam": apply_adam,
+    "map_items": map,
     "load_segment": load_segment,
     "encode_segment": encode_segment,
 }

@@ -48,6 +48,7 @@ class ThreadedFunctions:
             "quantize_columns": self._quantize_columns,
             "multiply_matrices": self._multiply_matrices,
             "apply_adam": self._apply_adam,
+            "map_items": self._pool.map,
         }
 
     def _list_slices(self, size: int, multiple: int = 1) -> Iterable[slice]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import torch
 from torch import Tensor
@@ -90,7 +91,8 @@ def compute_step(
             state = create_state(backend, dimensions, weights)
         state = run_step(backend, dimensions, step_index, state, *columns)
         is_last = step_index == dimensions.local_steps - 1
-        return [DeviceVector(backend, vector) for vector in (state[:1] if is_last else state)]
+        vectors = state[:1] if is_last else state
+        return list(backend.map_items(partial(DeviceVector, backend), vectors))
 
 
 def encode_update(

@@ -28,6 +28,7 @@ def create_functions(device: str, capability: int) -> dict[str, Any]:
         "select_device": partial(torch.cuda.device, device if device != "cpu" else -1),
         "create_constant": partial(create_constant, device=device),
         "create_vector_hasher": partial(hashing.VectorHasher, device=device),
+        "map_items": map,
         "load_segment": transfers.load_segment,
         "encode_segment": transfers.encode_segment,
         "build_rope_tables": load_rope_tables,
