@@ -7,13 +7,15 @@ then caught up through deltas.
 """
 
 import asyncio
-from collections import OrderedDict
-from collections.abc import Collection, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from operator import itemgetter
 from weakref import WeakKeyDictionary
 
+import numpy as np
+
+from roundledger.client.cached_stripe import BaseReservations, CachedStripe
 from roundledger.client.downloads import Download
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
@@ -26,10 +28,11 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFoundError
-from roundledger.training.aggregation import apply_delta, deserialize_weights, hash_weights
+from roundledger.training.aggregation import deserialize_weights, hash_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.layout import get_delta_bytes, get_weights_bytes
+from roundledger.training.memory import copy_array
 from roundledger.training.weights import Weights
 
 DEFAULT_CACHE_BYTES = 1024**3
@@ -40,32 +43,15 @@ MAX_PARALLEL_STRIPES = 8
 MAX_PARALLEL_DELTAS = 5
 # This many are added in one pass and share one hash. See journal/batched-catch-up.md.
 MAX_DELTAS_PER_PASS = 60
-
-
-class _Stripe:
-    def __init__(self, stripe_index: int, max_version_count: int) -> None:
-        self.index = stripe_index
-        self.lock = asyncio.Lock()
-        # Least recently used first.
-        self.versions: OrderedDict[Version, Int32Array] = OrderedDict()
-        self.partial_snapshot: tuple[Version, Download] | None = None
-        # By digest: verified deltas that are not applied yet. They outlive a cancelled load.
-        self.fetched_deltas: dict[Digest, Buffer] = {}
-        self.max_version_count = max_version_count
-
-    def get_values(self, version: Version) -> Int32Array | None:
-        if version in self.versions:
-            self.versions.move_to_end(version)
-        return self.versions.get(version)
-
-    def store_values(self, version: Version, values: Int32Array) -> None:
-        self.versions[version] = values
-        if len(self.versions) > self.max_version_count:
-            self.versions.popitem(last=False)
+# A cache of one version keeps this many deltas, as far as they fit this share of the weights.
+MAX_RECENT_DELTAS = 12
+RECENT_DELTAS_FRACTION = 1 / 16
 
 
 class WeightsCache:
-    """Holds as many versions as fit in `max_bytes`, and at least one.
+    """Holds as many versions as fit in `max_bytes`, and at least one besides the latest slot's.
+
+    Audits that use `reservations` keep the versions in memory within that number.
 
     With `transfers_every_delta`, each caller of `load_assignment` downloads and checks the round's
     delta even if the result is cached, so that a fleet loads the servers as separate hosts would.
@@ -81,7 +67,14 @@ class WeightsCache:
         version_count = min(
             MAX_VERSION_COUNT, max(1, max_bytes // (WEIGHT_BYTES * recipe.parameter_count))
         )
-        self._stripes = [_Stripe(index, version_count) for index in range(recipe.stripe_count)]
+        max_delta_bytes = (
+            RECENT_DELTAS_FRACTION * get_weights_bytes(recipe, 0) * (version_count == 1)
+        )
+        delta_count = min(MAX_RECENT_DELTAS, int(max_delta_bytes // get_delta_bytes(recipe, 0)))
+        self.reservations = BaseReservations(max(1, version_count - 1))
+        self._stripes = [
+            CachedStripe(index, version_count, delta_count) for index in range(recipe.stripe_count)
+        ]
         self._recipe = recipe
         self._transfers_every_delta = transfers_every_delta
         self._transferred_versions: WeakKeyDictionary[Downloader, Version] = WeakKeyDictionary()
@@ -94,7 +87,7 @@ class WeightsCache:
 
     def discard_stripe(self, stripe_index: int) -> None:
         """Drop every version of a stripe, because one of them was damaged in memory."""
-        self._stripes[stripe_index].versions.clear()
+        self._stripes[stripe_index].discard_all_versions()
 
     def get_partial_snapshot(self, stripe_index: int) -> tuple[Version, Download] | None:
         return self._stripes[stripe_index].partial_snapshot
@@ -113,6 +106,8 @@ class WeightsCache:
         round_number = assignment.round_number - 1
         deltas = {hash_object(delta): delta for delta in attached_deltas}
         target = Version(round_number, assignment.base_digest)
+        for stripe in self._stripes:
+            stripe.slot_base = target
         transferred_deltas: Sequence[Digest] = ()
         if self._transfers_every_delta and self._transferred_versions.get(downloader) != target:
             transferred_deltas = assignment.stripe_deltas
@@ -138,6 +133,22 @@ class WeightsCache:
         stripe_digests = [result.weights for result in commit.results]
         return await self.load_weights(downloader, commit.round_number, stripe_digests)
 
+    async def prefetch_commit(self, downloader: Downloader, commit: CommittedRound) -> None:
+        """Load what `commit` produced, or only its deltas while audits hold the memory."""
+        self._lineage.add_commit(commit)
+        digest = compute_merkle_root([result.weights for result in commit.results])
+        if self.reservations.is_available(digest):
+            async with self.reservations.reserve_base(digest, 0):
+                await self.load_commit(downloader, commit)
+            return
+        for stripe in self._stripes:
+            sources = [stripe.slot_base] if stripe.slot_base else []
+            path = self._lineage.find_path(sources, Version(commit.round_number, digest))
+            for step in path[1][: stripe.max_delta_count] if path else ():
+                if (key := step.stripe_deltas[stripe.index]) not in stripe.recent_deltas:
+                    delta = await downloader.fetch_delta(stripe.index, step.round_number, key)
+                    stripe.keep_delta(key, delta)
+
     async def _load_version(
         self,
         downloader: Downloader,
@@ -148,13 +159,15 @@ class WeightsCache:
     ) -> Weights:
         """`transferred_deltas` are fetched, one per stripe, even if the result is cached."""
 
-        async def load_stripe(stripe: _Stripe, digest: Digest) -> Int32Array:
+        async def load_stripe(stripe: CachedStripe, digest: Digest) -> Int32Array:
             deltas = attached_deltas
             if transferred_deltas and (key := transferred_deltas[stripe.index]) not in deltas:
                 deltas = {key: await downloader.fetch_delta(stripe.index, target.round_number, key)}
             if (values := stripe.get_values(target)) is not None:
                 return values
             async with stripe.lock:
+                if stripe.advance_task:
+                    await asyncio.wait([stripe.advance_task])
                 if (values := stripe.get_values(target)) is not None:
                     return values
                 async with self._stripe_permits:
@@ -170,7 +183,7 @@ class WeightsCache:
 
     @contextmanager
     def _discard_failed_path(
-        self, stripe: _Stripe, source: Version, steps: list[DeltaStep]
+        self, stripe: CachedStripe, source: Version, steps: list[DeltaStep]
     ) -> Iterator[None]:
         """A link may be damaged in memory, and an abandoned branch's deltas may be deleted."""
         try:
@@ -178,12 +191,14 @@ class WeightsCache:
         except (NotFoundError, VerificationError):
             self._lineage.links.clear()
             stripe.fetched_deltas = {}
+            stripe.recent_deltas.clear()
             if steps and steps[0].sign < 0:
-                stripe.versions.pop(source, None)
+                stripe.discard_version(source)
+                stripe.live_versions.pop(source, None)
             raise
 
     async def _prepare_path(
-        self, downloader: Downloader, stripe: _Stripe, target: Version, digest: Digest
+        self, downloader: Downloader, stripe: CachedStripe, target: Version, digest: Digest
     ) -> tuple[Version, list[DeltaStep]]:
         """Return a cached version and the steps from it, after fetching a snapshot if needed."""
         weights_bytes = get_weights_bytes(self._recipe, stripe.index)
@@ -222,7 +237,7 @@ class WeightsCache:
     async def _find_mirrored(
         self,
         downloader: Downloader,
-        stripe: _Stripe,
+        stripe: CachedStripe,
         target: Version,
         digest: Digest,
         max_step_count: int,
@@ -282,50 +297,82 @@ class WeightsCache:
     async def _apply_path(
         self,
         downloader: Downloader,
-        stripe: _Stripe,
+        stripe: CachedStripe,
         source: Version,
         steps: list[DeltaStep],
         target_digest: Digest,
         deltas: Mapping[Digest, Buffer],
     ) -> Int32Array:
-        values = stripe.versions[source]
+        """It keeps no reference to a version, which would prevent the next pass in place."""
+        # The result of a pass that has no digest to check. The next pass checks it.
+        unchecked: Int32Array | None = None
         for group in _group_steps(steps, stripe.max_version_count):
             step, keys = steps[group[-1]], [steps[i].stripe_deltas[stripe.index] for i in group]
-            if any(key not in deltas and key not in stripe.fetched_deltas for key in keys):
+            held = {**stripe.recent_deltas, **deltas}
+            if any(key not in held and key not in stripe.fetched_deltas for key in keys):
                 stop = max(group.stop, group.start + MAX_PARALLEL_DELTAS)
                 # A group that lost these may need this client's update to judge them.
                 is_optional = any(item.sign < 0 for item in steps[stop:])
                 batch = steps[group.start : stop]
-                await _fetch_deltas(downloader, stripe, batch, deltas.keys(), is_optional)
-            payloads = [deltas.get(key) or stripe.fetched_deltas[key] for key in keys]
-            values, digest = await compute_by_size(
-                values.nbytes, partial(self._apply_deltas, values, payloads, step.sign)
-            )
-            for key in keys:
-                stripe.fetched_deltas.pop(key, None)
-            if step is steps[-1]:
-                expected_digest = target_digest
-            elif link := self._lineage.links.get(step.result):
-                expected_digest = link.stripe_weights[stripe.index]
+                await _fetch_deltas(downloader, stripe, batch, held.keys(), is_optional)
+            payloads = [held.get(key) or stripe.fetched_deltas[key] for key in keys]
+            link = self._lineage.links.get(step.result)
+            expected_digest = link and link.stripe_weights[stripe.index]
+            expected_digest = target_digest if step is steps[-1] else expected_digest
+            if unchecked is not None:
+                get_values: Callable[[], Int32Array] = partial(np.asarray, unchecked)
+            elif source not in stripe.versions:
+                raise VerificationError(f"stripe {stripe.index} was discarded during its load")
+            elif expected_digest:
+                get_values = stripe.take_values(source, step.result)
             else:
-                continue
-            if digest != expected_digest:
-                # The delta was verified, so the cached values were damaged in memory.
-                stripe.versions.clear()
-                raise VerificationError(
-                    f"stripe {stripe.index} of round {step.result.round_number} has digest "
-                    f"{digest.hex()} after applying a delta, expected {expected_digest.hex()}"
-                )
-            stripe.store_values(step.result, values)
+                get_values = partial(copy_array, stripe.versions[source])
+            advance = self._advance_stripe(stripe, get_values, payloads, step, expected_digest)
+            del get_values
+            # A cancelled load must not lose the version that this pass changes.
+            stripe.advance_task = task = asyncio.create_task(advance)
+            task.add_done_callback(partial(_finish_advance, stripe))
+            unchecked, source = await asyncio.shield(task), step.result
+            for key, payload in zip(keys, payloads, strict=True):
+                stripe.keep_delta(key, payload)
+        if (values := stripe.get_values(source)) is None:
+            raise VerificationError(f"stripe {stripe.index} was discarded during its load")
         return values
 
-    def _apply_deltas(
-        self, values: Int32Array, deltas: Sequence[Buffer], sign: int
-    ) -> tuple[Int32Array, Digest]:
-        result = apply_delta(self._recipe, values, deltas[0], sign)
-        create_codec(self._recipe.delta_codec).accumulate(deltas[1:], result, sign)
-        result.flags.writeable = False
-        return result, hash_weights(result)
+    async def _advance_stripe(
+        self,
+        stripe: CachedStripe,
+        get_values: Callable[[], Int32Array],
+        deltas: Sequence[Buffer],
+        step: DeltaStep,
+        expected_digest: Digest | None,
+    ) -> Int32Array | None:
+        """Store the result, or return it if it has no `expected_digest`."""
+
+        def apply_deltas() -> tuple[Int32Array, Digest | None]:
+            values = get_values()
+            create_codec(self._recipe.delta_codec).accumulate(deltas, values, step.sign)
+            return values, expected_digest and hash_weights(values)
+
+        byte_count = get_weights_bytes(self._recipe, stripe.index)
+        values, digest = await compute_by_size(byte_count, apply_deltas)
+        if not (digest and expected_digest):
+            return values
+        if digest != expected_digest:
+            # The delta was verified, so the cached values were damaged in memory.
+            stripe.discard_all_versions()
+            raise VerificationError(
+                f"stripe {stripe.index} of round {step.result.round_number} has digest "
+                f"{digest.hex()} after applying a delta, expected {expected_digest.hex()}"
+            )
+        stripe.store_result(step.result, values)
+        return None
+
+
+def _finish_advance(stripe: CachedStripe, task: asyncio.Task[Int32Array | None]) -> None:
+    stripe.advance_task = None
+    if not task.cancelled():
+        task.exception()  # Its load may have been cancelled.
 
 
 def _group_steps(steps: list[DeltaStep], kept_count: int) -> Iterator[range]:
@@ -340,7 +387,7 @@ def _group_steps(steps: list[DeltaStep], kept_count: int) -> Iterator[range]:
 
 async def _fetch_deltas(
     downloader: Downloader,
-    stripe: _Stripe,
+    stripe: CachedStripe,
     steps: list[DeltaStep],
     held_digests: Set[Digest],
     is_optional: bool,
@@ -361,7 +408,7 @@ async def _fetch_deltas(
 
 
 async def _fetch_snapshot(
-    downloader: Downloader, stripe: _Stripe, version: Version, download: Download
+    downloader: Downloader, stripe: CachedStripe, version: Version, download: Download
 ) -> None:
     stripe.partial_snapshot = version, download
     try:

@@ -1,6 +1,6 @@
 """Builds the node of each role from its directory.
 
-Each role imports its own modules, so that a replica never loads NumPy or Numba.
+Each role imports its own modules, so that it loads only its own kernels.
 """
 
 from dataclasses import replace
