@@ -5,7 +5,6 @@ import re
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from typing import NamedTuple, TypeVar
 
 from roundledger.protocol.digests import Digest
@@ -77,12 +76,12 @@ class SumStore:
         self.seal_indexes[commit.round_number] = commit.seal_index
         store.changes.notify()
 
-    async def load_sum(self, round_number: int, *, checks_digest: bool = False) -> RoundSum | None:
+    async def load_sum(self, round_number: int) -> RoundSum | None:
         """Return a round's sum. A damaged one is deleted, and None is returned.
 
-        A derivation needs no `checks_digest`, because its result is compared with the group's.
+        Its digest is not checked, because a derivation's result is compared with the group's.
         """
-        return await self._read_intact(round_number, partial(self._read_file, checks_digest))
+        return await self._read_intact(round_number, self._read_file)
 
     async def check_sum(self, round_number: int) -> None:
         """Delete a sum whose checksum fails. The updates or the backup replace a wrong one."""
@@ -138,9 +137,7 @@ class SumStore:
                     return decode_stored(encoded_label, _SumLabel), data
         raise DamagedRecordError(f"{name} is damaged")
 
-    def _read_file(self, checks_digest: bool, name: str) -> RoundSum:
+    def _read_file(self, name: str) -> RoundSum:
         stripe, (label, data) = self._store.stripe, self._read_records(name)
         stripe_sum = decode_sum(stripe.recipe, stripe.index, data, label.commit.update_count)
-        if checks_digest and stripe_sum.compute_digest() != label.commit.result.aggregate:
-            raise DamagedRecordError(f"{name} differs from its commit")
         return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)
