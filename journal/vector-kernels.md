@@ -32,3 +32,28 @@ the table, but LLVM emits scalar code for it on other processors, and two paths 
 
 **Tests.** `tests/training/test_vector_kernels.py` compares sums and the verdict on every flipped bit with the plain Python reference, also compiled for a generic processor.
 The self-test's known answers cover this layout.
+
+## Later: stripes of 77 million parameters
+
+**The batch had shrunk to six.** It was limited to the 8 MiB of one transfer, and `init` had tripled the stripes. No slice with smaller stripes could show that. Each batch passes over all
+totals, so the sum now has its own size: one byte per parameter, or 61 payloads. Milliseconds per payload of 25 million parameters on a busy 2.1 GHz Xeon:
+
+| Batch | Add | Add and measure the leverage |
+|---|---|---|
+| 5 | 1.83 to 1.91 | 3.2 to 3.9 |
+| 20 | 0.84 to 0.91 | 1.3 to 1.5 |
+| 60 | 0.39 to 0.63 | 1.2 to 1.6 |
+
+At full size, that is about 175 core-seconds per round against 55. Two smaller changes followed, timed twice in alternation, as the best of twelve calls in batches of 60:
+
+| Change | Validate | Add | With the leverage |
+|---|---|---|---|
+| Before | 0.119, 0.166 | 0.47, 0.37 | 0.86, 0.85 |
+| Byte compression for the bitmap, where the processor has it | 0.086, 0.080 | 0.34, 0.32 | 0.94, 0.86 |
+| Also: denominators computed in lanes, instead of a table of 256 KiB | 0.091, 0.077 | 0.29, 0.43 | 0.79, 0.80 |
+
+The objection to two paths no longer holds, because the test for a generic processor runs the table. What remains is 57 loads, additions and stores per record, and 0.14 ms for the pass over the totals.
+Hardware scatters and separate totals for the two signs were estimated to gain under a quarter, on Intel's processors only, and were not built.
+
+**Dense payloads** had the same fault in another form. Each one streamed four arrays of 512 KiB, and hashed every sketch sign again. A chunk's factors are now computed once per batch.
+For 100 KB of int8 in batches of 64, the screens fell from 224 and 230 µs to 64 and 66, and the addition from 23 and 20 to 11 and 13.
