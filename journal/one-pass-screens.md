@@ -24,3 +24,12 @@ The roofline is 0.26: an addition and a table lookup of one cycle for each of 34
 **Rejected: measuring at ingest.** Every member would measure every update, three times the work, and with batches of one, which stream all second moments through the cache per update.
 
 **Sampled rounds keep the second pass.** Their cosine and overlap screens need the finished sum.
+At full size, on two-core servers with 150 million parameters each, that pass took 31 s per round and limited finality. It ran in batches of six, with the general decoder.
+Milliseconds per payload of 25 million parameters, on one core of a busy machine:
+
+| Batch | General decoder | Vector decoder, and sums in lanes |
+|---|---|---|
+| 6 | 10.0 to 10.5 | 3.8 to 4.2 |
+| 60, as now | 6.5 to 6.6 | 1.9 to 2.1 |
+
+Numba's reference counts for four slices per record took 0.7 ms of a first version's 2.6.

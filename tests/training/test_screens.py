@@ -10,10 +10,8 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS
 from roundledger.training.leverage import measure_leverages
 from roundledger.training.optimizer import tabulate_step_scales
+from roundledger.training.screen_kernels import LEVERAGE, SKETCH_SIZE, SKETCH_START
 from roundledger.training.screens import (
-    LEVERAGE,
-    SKETCH_SIZE,
-    SKETCH_START,
     StatisticsCollector,
     StripeStatistics,
     select_high_leverage,

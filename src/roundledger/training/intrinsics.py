@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+from llvmlite import ir  # type: ignore[import-untyped]
 from numpy.typing import NDArray
 
 from roundledger.training.jit import define_intrinsic, jit_inline
@@ -24,8 +25,6 @@ def prefer_wide_vectors(builder: Any) -> None:
 
 @define_intrinsic("int64")
 def count_trailing_zeros(builder: Any, word: Any) -> Any:
-    from llvmlite import ir  # type: ignore[import-untyped]
-
     return builder.cttz(word, ir.IntType(1)(0))
 
 
@@ -37,8 +36,6 @@ def count_ones(builder: Any, word: Any) -> Any:
 @define_intrinsic("int64")
 def mask_greater(builder: Any, address: Any, threshold: Any) -> Any:
     """Return one bit for each of the `MASK_BITS` int32 values at `address`."""
-    from llvmlite import ir
-
     int32 = ir.IntType(32)
     vector_type = ir.VectorType(int32, MASK_BITS)
     values = builder.load(builder.inttoptr(address, vector_type.as_pointer()), align=4)

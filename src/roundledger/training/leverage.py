@@ -17,6 +17,7 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
 from roundledger.training.codecs.int8 import Int8Codec, decode_chunk, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
+from roundledger.training.codecs.vector_kernels import process_chunks
 from roundledger.training.intrinsics import prefer_wide_vectors
 from roundledger.training.jit import jit, jit_reordered
 from roundledger.training.optimizer import tabulate_step_scales
@@ -55,8 +56,6 @@ def measure_leverages(
     if isinstance(codec, TopKCodec) and (
         chunk_count := codec.count_vector_chunks(len(second_moments))
     ):
-        from roundledger.training.codecs.vector_kernels import process_chunks
-
         process_chunks(arrays, chunk_count, totals, 1, (second_moments, rows))
         start = chunk_count * CHUNK_PARAMETERS
         arrays = [array[codec.get_encoded_bytes(start) :] for array in arrays]

@@ -8,6 +8,7 @@ journal/real-size.md.
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -59,9 +60,11 @@ def lend_array(array: NDArray[Scalar]) -> tuple[NDArray[Scalar], Callable[[], ND
 
 
 def free_spare_blocks() -> None:
-    """Return the unused blocks to the kernel. Call it while the usual arrays are allocated."""
+    """Keep one unused block of each size, for background work. Call it while most are in use."""
     for spare_blocks in list(_spare_blocks.values()):
-        spare_blocks.clear()
+        with suppress(IndexError):  # Another thread took the last one.
+            while len(spare_blocks) > 1:
+                spare_blocks.popleft()
 
 
 def _release_block(block: NDArray[np.uint8]) -> None:

@@ -15,28 +15,26 @@ from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.codecs import create_codec
-from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
-from roundledger.training.codecs.int8 import Int8Codec, decode_chunk, group_payloads
-from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
-from roundledger.training.intrinsics import prefer_wide_vectors
-from roundledger.training.jit import jit, jit_reordered
-from roundledger.training.leverage import (
-    GROUP_SIZE,
-    FloatArray,
-    allocate_chunk,
-    convert_chunk,
-    get_step_scales,
-    look_up_scales,
-    measure_dense_leverage,
-    measure_sparse_leverage,
+from roundledger.training.codecs.int8 import Int8Codec, group_payloads
+from roundledger.training.codecs.record_vectors import LANE_COUNT
+from roundledger.training.codecs.top_k import TopKCodec
+from roundledger.training.codecs.vector_kernels import allocate_scratch, list_addresses
+from roundledger.training.leverage import FloatArray, get_step_scales
+from roundledger.training.screen_kernels import (
+    AGGREGATE_DOT,
+    COLUMN_COUNT,
+    LEVERAGE,
+    OVERLAP,
+    PEAK_LEVERAGE,
+    SKETCH_START,
+    SQUARED_NORM,
+    Block,
+    measure_decoded,
+    measure_int8_group,
+    measure_sparse_batch,
+    measure_vector_chunks,
+    sum_magnitudes,
 )
-
-SKETCH_SIZE = GROUP_SIZE
-# The columns of a host's row. For its update u and the aggregate a, they hold the sums of u * u,
-# u * a, u * u * abs(a) and the leverage, which is the square of u over Adam's denominator. Then
-# follow the highest leverage of any 64 aligned parameters, and a count sketch of u.
-SQUARED_NORM, AGGREGATE_DOT, OVERLAP, LEVERAGE, PEAK_LEVERAGE, SKETCH_START = range(6)
-COLUMN_COUNT = SKETCH_START + SKETCH_SIZE
 
 # Each screen's score is 0 at the round's median and 1 at its threshold below, which is about the
 # most extreme of 600 honest updates of the decoder. See journal/screen-scores.md.
@@ -57,11 +55,6 @@ _MIN_COSINE_DEVIATIONS = 5
 _MIN_OVERLAP_THRESHOLD = 0.2
 _SIMILARITY_BLOCK_ROWS = 128
 _EPSILON = 1e-6
-
-# A block's totals and second moments, the step scale of each moment, and its first sign's counter.
-_Block = tuple[Accumulator, NDArray[np.uint16], FloatArray, int]
-# A chunk's totals, step scales and sketch signs, each from `allocate_chunk`.
-_Factors = tuple[FloatArray, FloatArray, FloatArray]
 
 
 class StripeStatistics(Record, frozen=True):
@@ -120,29 +113,15 @@ class StatisticsCollector:
     def add_payloads(self, host_indexes: Sequence[int], payloads: Sequence[Buffer]) -> None:
         """Measure validated payloads, in any order. Batches are faster on large stripes."""
         rows = np.zeros((len(payloads), COLUMN_COUNT), "<f4")
-        codec, counter = self._codec, self._key + self._first_parameter
-        # Every batch sums the magnitudes again, because that sequential read prefetches the block.
-        magnitude = 0
+        codec, totals = self._codec, self._totals
+        if not self._rows:
+            self._aggregate_magnitude = float(sum_magnitudes(totals))
         if isinstance(codec, TopKCodec) and payloads:
-            batch = codec.stack_records(payloads, len(self._totals))
-            magnitude = _measure_sparse_batch(
-                batch,
-                codec.layout,
-                self._totals,
-                self._second_moments,
-                self._step_scales,
-                counter,
-                rows,
-            )
+            self._measure_sparse(codec, payloads, rows)
         else:
-            for parameter_slice, byte_slice in codec.iterate_blocks(len(self._totals)):
-                totals = self._totals[parameter_slice]
-                magnitude += _sum_magnitudes(totals)
+            for parameter_slice, byte_slice in codec.iterate_blocks(len(totals)):
                 blocks = [memoryview(payload)[byte_slice] for payload in payloads]
-                moments = self._second_moments[parameter_slice]
-                block = totals, moments, self._step_scales, counter + parameter_slice.start
-                self._measure_blocks(blocks, block, rows)
-        self._aggregate_magnitude = float(magnitude)
+                self._measure_dense(blocks, self._select_block(parameter_slice), rows)
         self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
 
     def build_statistics(self) -> StripeStatistics:
@@ -150,121 +129,41 @@ class StatisticsCollector:
         rows = b"".join(self._rows[host_index] for host_index in host_indexes)
         return StripeStatistics(host_indexes, rows, len(self._totals), self._aggregate_magnitude)
 
-    def _measure_blocks(self, payloads: list[memoryview], block: _Block, rows: FloatArray) -> None:
+    def _select_block(self, parameters: slice) -> Block:
+        counter = self._key + self._first_parameter + parameters.start
+        return (
+            self._totals[parameters],
+            self._second_moments[parameters],
+            self._step_scales,
+            counter,
+        )
+
+    def _measure_sparse(
+        self, codec: TopKCodec, payloads: Sequence[Buffer], rows: FloatArray
+    ) -> None:
+        arrays = [codec.view_payload(payload, len(self._totals)) for payload in payloads]
+        if chunk_count := codec.count_vector_chunks(len(self._totals)):
+            leverages = self._second_moments, np.zeros((len(rows), 2), np.float32)
+            block, addresses = self._select_block(slice(0, None)), list_addresses(arrays)
+            scratch = allocate_scratch(), np.empty(LANE_COUNT, np.float32)
+            measure_vector_chunks(addresses, chunk_count, block, leverages, rows, *scratch)
+            rows[:, LEVERAGE:SKETCH_START] = leverages[1]
+        start = chunk_count * CHUNK_PARAMETERS
+        if tail_count := len(self._totals) - start:
+            tails = [array[codec.get_encoded_bytes(start) :].data for array in arrays]
+            batch = codec.stack_records(tails, tail_count)
+            measure_sparse_batch(batch, codec.layout, self._select_block(slice(start, None)), rows)
+
+    def _measure_dense(self, payloads: list[memoryview], block: Block, rows: FloatArray) -> None:
         codec, parameter_count = self._codec, len(block[0])
         if isinstance(codec, Int8Codec):
             arrays = [codec.view_payload(payload, parameter_count) for payload in payloads]
             for group, count in group_payloads(arrays):
-                _measure_int8_group(group, block, rows[:count])
+                measure_int8_group(group, block, rows[:count])
                 rows = rows[count:]
         else:
             for payload, row in zip(payloads, rows, strict=True):
-                _measure_decoded(codec.decode(payload, parameter_count), block, row)
-
-
-@jit
-def _sum_magnitudes(totals: Accumulator) -> int:
-    magnitude = 0
-    for index in range(len(totals)):
-        magnitude += abs(totals[index])
-    return magnitude
-
-
-@jit
-def _apply_random_sign(value: np.float32, counter: int) -> np.float32:
-    mixed = np.uint32(counter * 0x9E3779B1)
-    mixed = np.uint32(np.uint32(mixed ^ (mixed >> np.uint32(15))) * np.uint32(0x85EBCA6B))
-    return -value if np.int32(mixed) < 0 else value
-
-
-@jit
-def _measure_sparse_batch(
-    batch: ByteArray,
-    layout: Layout,
-    totals: Accumulator,
-    second_moments: NDArray[np.uint16],
-    step_scales: FloatArray,
-    counter: int,
-    rows: FloatArray,
-) -> int:
-    """Fill `rows`, and return the sum of the magnitudes of `totals`."""
-    magnitude = 0
-    for start in range(0, len(totals), BLOCK_PARAMETERS):
-        block = totals[start : start + BLOCK_PARAMETERS]
-        magnitude += _sum_magnitudes(block)
-        block_moments = second_moments[start : start + BLOCK_PARAMETERS].copy()  # A prefetch.
-        for payload_index in range(len(batch)):
-            indexes, values = decode_block(batch[payload_index], start, len(block), layout)
-            _measure_sparse(indexes, values, block, counter + start, rows[payload_index])
-            measure_sparse_leverage(
-                indexes, values, block_moments, step_scales, rows[payload_index, LEVERAGE:]
-            )
-    return magnitude
-
-
-@jit
-def _measure_sparse(
-    indexes: Int32Array, values: Int32Array, totals: Accumulator, counter: int, row: FloatArray
-) -> None:
-    squared_norm, aggregate_dot, overlap = 0.0, 0.0, 0.0
-    for entry in range(len(indexes)):
-        index, value = indexes[entry], np.float32(values[entry])
-        total = np.float32(totals[index])
-        squared_norm += float(value * value)
-        aggregate_dot += float(value * total)
-        overlap += float(value * value * abs(total))
-        row[SKETCH_START + index % SKETCH_SIZE] += _apply_random_sign(value, counter + index)
-    row[SQUARED_NORM] += squared_norm
-    row[AGGREGATE_DOT] += aggregate_dot
-    row[OVERLAP] += overlap
-
-
-@jit
-def _fill_factors(block: _Block, start: int, factors: _Factors) -> None:
-    totals, second_moments, step_scales, counter = block
-    convert_chunk(totals[start:], factors[0])
-    look_up_scales(second_moments[start:], step_scales, factors[1])
-    signs = factors[2].ravel()
-    for index in range(len(signs)):
-        signs[index] = _apply_random_sign(np.float32(1), counter + start + index)
-
-
-@jit
-def _measure_int8_group(payloads: tuple[ByteArray, ...], block: _Block, rows: FloatArray) -> None:
-    values, factors = allocate_chunk(), (allocate_chunk(), allocate_chunk(), allocate_chunk())
-    for chunk_index, start in enumerate(range(0, len(block[0]), CHUNK_PARAMETERS)):
-        _fill_factors(block, start, factors)
-        for index in range(len(rows)):
-            decode_chunk(payloads[index], chunk_index, values.ravel())
-            _measure_dense(values, factors, rows[index])
-
-
-@jit
-def _measure_decoded(decoded: Int32Array, block: _Block, row: FloatArray) -> None:
-    values, factors = allocate_chunk(), (allocate_chunk(), allocate_chunk(), allocate_chunk())
-    for start in range(0, len(decoded), CHUNK_PARAMETERS):
-        _fill_factors(block, start, factors)
-        convert_chunk(decoded[start:], values)
-        _measure_dense(values, factors, row)
-
-
-@jit_reordered
-def _measure_dense(values: FloatArray, factors: _Factors, row: FloatArray) -> None:
-    prefer_wide_vectors()
-    (totals, scales, signs), sketch = factors, row[SKETCH_START:]
-    squared_norm = aggregate_dot = overlap = np.float32(0)
-    for index in range(values.size):
-        value, total = values.flat[index], totals.flat[index]
-        squared_norm += value * value
-        aggregate_dot += value * total
-        overlap += value * value * abs(total)
-    row[SQUARED_NORM] += squared_norm
-    row[AGGREGATE_DOT] += aggregate_dot
-    row[OVERLAP] += overlap
-    for group in range(values.shape[0]):
-        for lane in range(values.shape[1]):
-            sketch[lane] += values[group, lane] * signs[group, lane]
-    measure_dense_leverage(values, scales, row[LEVERAGE:])
+                measure_decoded(codec.decode(payload, parameter_count), block, row)
 
 
 def select_outliers(

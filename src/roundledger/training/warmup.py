@@ -1,6 +1,6 @@
 """Fills Numba's disk cache, so that processes that start together do not each compile.
 
-Run it after installation as `python -m roundledger.training.warmup`.
+Run it after installation as `python -m roundledger.server.warmup`.
 """
 
 from collections.abc import Iterable

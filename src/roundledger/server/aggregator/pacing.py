@@ -34,9 +34,8 @@ class BulkPacer:
         )
         self._transfer_count = self._urgent_count = 0
         self._urgent_end_ms = -math.inf
-        # More threads would starve the event loop.
-        thread_count = min(max(1, core_count - 1), MAX_DERIVATION_THREAD_COUNT)
-        self.derivation_permits = asyncio.Semaphore(thread_count)
+        # The event loop needs no core of its own, because it is idle between a seal and its commit.
+        self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
         # Summing a round again takes the memory of one more sum, beside that of the open round.
         self.resum_permits = asyncio.Semaphore(max(1, len(stripes) // 2))
         self._step_lock = asyncio.Lock()

@@ -1,7 +1,7 @@
 """Decodes one top_k record of 57 one-bit entries as a vector of 64 lanes, in portable LLVM IR.
 
-Importing this module imports llvmlite. Records are named by their addresses, so that a kernel takes
-a batch of payloads without copying them into one array.
+Records are named by their addresses, so that a kernel takes a batch of payloads without copying
+them into one array.
 """
 
 from collections.abc import Callable, Iterable

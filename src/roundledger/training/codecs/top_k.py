@@ -29,6 +29,7 @@ from roundledger.training.codecs.base import (
     write_scale,
 )
 from roundledger.training.codecs.largest import allocate_candidates, select_largest
+from roundledger.training.codecs.vector_kernels import count_valid_chunks, process_chunks
 from roundledger.training.jit import jit, jit_inline, view_read_only
 
 # (capacity, low_bits, value_bits, fields_offset). A plain tuple keeps kernel dispatch fast.
@@ -89,8 +90,6 @@ class TopKCodec(Codec):
         self, payload: ByteArray, parameter_count: int, squared_cap: int
     ) -> tuple[int, int]:
         if valid_count := self.count_vector_chunks(parameter_count):
-            from roundledger.training.codecs.vector_kernels import count_valid_chunks
-
             valid_count = count_valid_chunks(payload, valid_count, squared_cap)
         defect, chunk_index = _find_defect(
             self._split_records(payload)[valid_count:],
@@ -102,8 +101,6 @@ class TopKCodec(Codec):
 
     def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
         if chunk_count := self.count_vector_chunks(len(totals)):
-            from roundledger.training.codecs.vector_kernels import process_chunks
-
             process_chunks(payloads, chunk_count, totals, sign)
         if len(totals := totals[chunk_count * CHUNK_PARAMETERS :]):
             tails = [payload[chunk_count * self._record_bytes :].data for payload in payloads]

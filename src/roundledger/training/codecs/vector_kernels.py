@@ -27,7 +27,7 @@ FloatArray = NDArray[np.float32]
 LeverageArrays = tuple[NDArray[np.uint16], FloatArray]
 # By record of a group: its address, its entry count, and 128 bytes for its indexes' high bits;
 # then its decoded indexes and values, and its entries' second moments.
-_Scratch = tuple[
+Scratch = tuple[
     NDArray[np.int64],
     NDArray[np.int64],
     ByteArray,
@@ -37,7 +37,7 @@ _Scratch = tuple[
 ]
 
 # Records are decoded in groups, so that no vector load waits for the narrow stores just before it.
-_GROUP_SIZE = 16
+GROUP_RECORDS = 16
 # A bitmap with every bit set has 120 entries, and a store of 64 bytes may follow the first 64.
 _HIGH_BITS_BYTES = 128
 _CACHE_LINE_BYTES = 64
@@ -60,7 +60,7 @@ _NO_LEVERAGES = (
 
 def count_valid_chunks(payload: ByteArray, chunk_count: int, squared_cap: int) -> int:
     """Return the index of the first invalid one of the first `chunk_count` chunks, or the count."""
-    return _count_valid_chunks(payload, chunk_count, squared_cap, _allocate_scratch())
+    return _count_valid_chunks(payload, chunk_count, squared_cap, allocate_scratch())
 
 
 def process_chunks(
@@ -74,16 +74,21 @@ def process_chunks(
 
     Each contiguous payload must hold `chunk_count` records.
     """
-    addresses = np.array([payload.ctypes.data for payload in payloads], np.int64)
-    _process_chunks(addresses, chunk_count, totals, sign, leverages, _allocate_scratch())
+    _process_chunks(
+        list_addresses(payloads), chunk_count, totals, sign, leverages, allocate_scratch()
+    )
 
 
-def _allocate_scratch() -> _Scratch:
-    lanes = _GROUP_SIZE, LANE_COUNT
+def list_addresses(payloads: Sequence[ByteArray]) -> NDArray[np.int64]:
+    return np.array([payload.ctypes.data for payload in payloads], np.int64)
+
+
+def allocate_scratch() -> Scratch:
+    lanes = GROUP_RECORDS, LANE_COUNT
     return (
-        np.empty(_GROUP_SIZE, np.int64),
-        np.empty(_GROUP_SIZE, np.int64),
-        np.zeros((_GROUP_SIZE, _HIGH_BITS_BYTES), np.uint8),
+        np.empty(GROUP_RECORDS, np.int64),
+        np.empty(GROUP_RECORDS, np.int64),
+        np.zeros((GROUP_RECORDS, _HIGH_BITS_BYTES), np.uint8),
         np.empty(lanes, np.uint16),
         np.empty(lanes, np.int32),
         np.zeros(lanes, np.uint16),
@@ -113,16 +118,16 @@ def _load_scale(record: int) -> int:
 
 @jit
 def _count_valid_chunks(
-    payload: ByteArray, chunk_count: int, squared_cap: int, scratch: _Scratch
+    payload: ByteArray, chunk_count: int, squared_cap: int, scratch: Scratch
 ) -> int:
     _, counts, high_bits, _, _, _ = scratch
-    for first_chunk in range(0, chunk_count, _GROUP_SIZE):
-        size = min(_GROUP_SIZE, chunk_count - first_chunk)
+    for first_chunk in range(0, chunk_count, GROUP_RECORDS):
+        size = min(GROUP_RECORDS, chunk_count - first_chunk)
         first_record = get_address(payload) + first_chunk * RECORD_BYTES
         first_bits = get_address(high_bits)
         for index in range(size):
             record = first_record + index * RECORD_BYTES
-            vectors.prefetch_line(record + 2 * _GROUP_SIZE * RECORD_BYTES)
+            vectors.prefetch_line(record + 2 * GROUP_RECORDS * RECORD_BYTES)
             counts[index] = _expand_bitmap(record, first_bits + index * _HIGH_BITS_BYTES)
         for index in range(size):
             record, count = first_record + index * RECORD_BYTES, counts[index]
@@ -144,23 +149,23 @@ def _process_chunks(
     totals: Accumulator,
     sign: int,
     leverages: LeverageArrays,
-    scratch: _Scratch,
+    scratch: Scratch,
 ) -> None:
     """A group holds consecutive records in order of chunk and payload, whatever the batch size."""
     payload_count, record_count = len(addresses), len(addresses) * chunk_count
-    for first_record in range(0, record_count, _GROUP_SIZE):
-        size = min(_GROUP_SIZE, record_count - first_record)
+    for first_record in range(0, record_count, GROUP_RECORDS):
+        size = min(GROUP_RECORDS, record_count - first_record)
         position = divmod(first_record, payload_count)
-        _decode_group(addresses, position, size, sign, scratch)
+        decode_group(addresses, position, size, sign, scratch)
         if len(totals):
             _add_group(totals, position, size, payload_count, scratch)
         if len(leverages[1]):
-            _measure_group(leverages, position, size, scratch)
+            measure_group(leverages, position, size, scratch)
 
 
 @jit_inline
-def _decode_group(
-    addresses: NDArray[np.int64], position: tuple[int, int], size: int, sign: int, scratch: _Scratch
+def decode_group(
+    addresses: NDArray[np.int64], position: tuple[int, int], size: int, sign: int, scratch: Scratch
 ) -> None:
     records, counts, high_bits, indexes, values, _ = scratch
     chunk_index, payload_index = position
@@ -169,7 +174,7 @@ def _decode_group(
         vectors.prefetch_line(record + _PREFETCH_BYTES)
         count = _expand_bitmap(record, get_address(high_bits[index]))
         counts[index] = min(count, CAPACITY)
-        chunk_index, payload_index = _advance(chunk_index, payload_index, len(addresses))
+        chunk_index, payload_index = advance_position(chunk_index, payload_index, len(addresses))
     for index in range(size):
         vectors.write_entries(
             records[index],
@@ -182,15 +187,13 @@ def _decode_group(
 
 
 @jit_inline
-def _advance(chunk_index: int, payload_index: int, payload_count: int) -> tuple[int, int]:
+def advance_position(chunk_index: int, payload_index: int, payload_count: int) -> tuple[int, int]:
     is_last = payload_index + 1 == payload_count
     return chunk_index + is_last, 0 if is_last else payload_index + 1
 
 
 @jit_inline
-def _prefetch_next_chunk(
-    chunk: NDArray[np.generic], payload_index: int, payload_count: int
-) -> None:
+def prefetch_next_chunk(chunk: NDArray[np.generic], payload_index: int, payload_count: int) -> None:
     """Each record requests its share of the next chunk, so the transfer overlaps all of them."""
     if payload_count >= _MIN_PREFETCHED_PAYLOAD_COUNT:
         chunk_bytes = CHUNK_PARAMETERS * chunk.itemsize
@@ -202,31 +205,31 @@ def _prefetch_next_chunk(
 
 @jit_inline
 def _add_group(
-    totals: Accumulator, position: tuple[int, int], size: int, payload_count: int, scratch: _Scratch
+    totals: Accumulator, position: tuple[int, int], size: int, payload_count: int, scratch: Scratch
 ) -> None:
     _, _, _, indexes, values, _ = scratch
     chunk_index, payload_index = position
     for index in range(size):
         chunk = totals[np.uint64(chunk_index * CHUNK_PARAMETERS) :]
-        _prefetch_next_chunk(chunk, payload_index, payload_count)
+        prefetch_next_chunk(chunk, payload_index, payload_count)
         for entry in range(CAPACITY):
             chunk[indexes[index, entry]] += values[index, entry]
-        chunk_index, payload_index = _advance(chunk_index, payload_index, payload_count)
+        chunk_index, payload_index = advance_position(chunk_index, payload_index, payload_count)
 
 
 @jit_inline
-def _measure_group(
-    leverages: LeverageArrays, position: tuple[int, int], size: int, scratch: _Scratch
+def measure_group(
+    leverages: LeverageArrays, position: tuple[int, int], size: int, scratch: Scratch
 ) -> None:
     records, counts, _, indexes, _, moments = scratch
     second_moments, rows = leverages
     chunk_index, payload_index = position
     for index in range(size):
         chunk = second_moments[np.uint64(chunk_index * CHUNK_PARAMETERS) :]
-        _prefetch_next_chunk(chunk, payload_index, len(rows))
+        prefetch_next_chunk(chunk, payload_index, len(rows))
         for entry in range(CAPACITY):
             moments[index, entry] = chunk[indexes[index, entry]]
-        chunk_index, payload_index = _advance(chunk_index, payload_index, len(rows))
+        chunk_index, payload_index = advance_position(chunk_index, payload_index, len(rows))
     payload_index = position[1]
     for index in range(size):
         total, peak = vectors.sum_terms(
@@ -235,4 +238,4 @@ def _measure_group(
         row, squared_scale = rows[np.uint64(payload_index)], _load_scale(records[index]) ** 2
         row[0] += squared_scale * total
         row[1] = max(row[1], squared_scale * peak)
-        payload_index = _advance(0, payload_index, len(rows))[1]
+        payload_index = advance_position(0, payload_index, len(rows))[1]

@@ -88,6 +88,6 @@ class RunningSum:
         store, number = self._store, self.round_number
         is_last_use = not (self._keeps_payloads and store.count_cacheable_updates())
         for batch in store.split_cached_first(digests, lambda digest: digest):
-            payloads = await store.rounds.load_payloads(number, batch, is_last_use=is_last_use)
+            payloads = await store.load_payloads(number, batch, is_last_use=is_last_use)
             await self._add_batch(await self._obtain_sum(), batch, payloads)
             self._digests.update(batch)

@@ -122,6 +122,17 @@ class StripeStore:
         batches = self.stripe.split_batches(uncached, self.stripe.sum_batch_count)
         return filter(None, (cached, *batches))
 
+    async def load_payloads(
+        self, round_number: int, digests: Sequence[Digest], *, is_last_use: bool
+    ) -> list[Buffer]:
+        """Read in parts, because the allocator would map a larger buffer afresh each time."""
+        payloads: list[Buffer] = []
+        for batch in self.stripe.split_batches(digests):
+            payloads += await self.rounds.load_payloads(
+                round_number, batch, is_last_use=is_last_use
+            )
+        return payloads
+
     def holds_updates(self, round_: Round) -> bool:
         """Return whether `round_` is sealed and all of its updates are on this disk."""
         return round_.seal_index is not None and self.rounds.holds_seal(
@@ -282,9 +293,7 @@ class StripeStore:
                     batch = [digests[index] for index in indexes]
                     yield (
                         indexes,
-                        await self.rounds.load_payloads(
-                            commit.round_number, batch, is_last_use=True
-                        ),
+                        await self.load_payloads(commit.round_number, batch, is_last_use=True),
                     )
                     for index in indexes:
                         del unread_indexes[index]
