@@ -157,6 +157,7 @@ def test_figures_of_a_known_run(tmp_path):
     assert (report.turnaround_seconds.max, report.turnaround_outside_faults_seconds.max) == (8, 2)
     assert (report.finality_lag_seconds.max, report.faults[0].next_commit_seconds) == (9, 9)
     assert report.reexecuted_share == 0.6
+    assert (report.lost_due_slots_by_round, report.delays_by_round) == ({2: 1}, {1: 0.1, 2: 0.4})
     group = ParticipantGroup("hosts", count=3, compute_seconds=2.5, compute_spread=0)
     paced = structs.replace(plan, scenario=structs.replace(plan.scenario, participants=(group,)))
     # Three devices had time for ten executions each, and five are final.

@@ -7,7 +7,7 @@ async with Fleet(run, node_urls, log_directory, process_count=4, on_event=events
 import asyncio
 import socket
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -22,7 +22,7 @@ from roundledger.harness.fleet_messages import (
     read_message,
     write_message,
 )
-from roundledger.harness.processes import start_child
+from roundledger.harness.processes import STOP_TIMEOUT_SECONDS, ChildProcess, start_child
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.errors import RoundledgerError
@@ -54,8 +54,9 @@ def choose_process_count(participant_count: int, lean_count: int = 0) -> int:
 
 
 class _WorkerHandle:
-    def __init__(self, pid: int, writer: asyncio.StreamWriter, log_path: Path) -> None:
-        self.pid = pid
+    def __init__(self, process: ChildProcess, writer: asyncio.StreamWriter, log_path: Path) -> None:
+        self.pid = process.pid
+        self._process = process
         self._writer = writer
         self._log_path = log_path
         self._sent_count = 0
@@ -73,6 +74,8 @@ class _WorkerHandle:
             try:
                 report = await read_message(reader, WorkerReport)
             except (asyncio.IncompleteReadError, ConnectionError) as error:
+                with suppress(TimeoutError):  # It prints its traceback after closing the socket.
+                    await asyncio.wait_for(self._process.wait_for_exit(), STOP_TIMEOUT_SECONDS)
                 last_line = self._log_path.read_text(errors="replace").strip().rpartition("\n")[2]
                 raise FleetError(
                     f"a fleet process exited; {self._log_path} ends with: {last_line}"
@@ -158,7 +161,7 @@ class Fleet:
         stack.callback(process.kill)
         reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
         stack.callback(writer.close)
-        worker = _WorkerHandle(process.pid, writer, log_path)
+        worker = _WorkerHandle(process, writer, log_path)
         worker.send_message(self._setup)
         scope.create_task(worker.read_reports(reader, self._on_event))
         self._workers.append(worker)

@@ -9,7 +9,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from roundledger.harness.loadtest.conviction_costs import compute_conviction_costs
+from roundledger.harness.loadtest.conviction_costs import (
+    compute_conviction_costs,
+    compute_round_delays,
+)
 from roundledger.harness.loadtest.history import FaultRecord, Summary
 from roundledger.harness.loadtest.plan import LoadPlan, ParticipantPlan
 from roundledger.harness.loadtest.reader_process import ReadLatency, iterate_latencies
@@ -24,6 +27,8 @@ from roundledger.protocol.identifiers import (
 )
 
 MAX_LISTED_VIOLATIONS = 100
+# As a share of a round's length, or of its due slots.
+MIN_LISTED_LOSS = 0.02
 
 
 class Distribution(Struct, frozen=True):
@@ -63,6 +68,10 @@ class LoadReport(Struct, frozen=True):
     lost_due_slots: dict[str, int]
     # Achieved over scheduled, at most 1.
     round_rate: float
+    # By round number, for the rounds that lost much: the due slots, and the round lengths by which
+    # the next round opened late.
+    lost_due_slots_by_round: dict[int, int]
+    delays_by_round: dict[int, float]
     # The part of the online participants' compute that became final training.
     useful_share: float | None
     final_rounds: int
@@ -114,7 +123,9 @@ def summarize_distribution(samples: Iterable[float]) -> Distribution | None:
 def build_report(observed: Observations, history: Path, violations: list[str]) -> LoadReport:
     summary, timeline = observed.summary, observed.timeline
     due_count = sum(len(truth.due_rounds) for truth in summary.participants)
-    lost_counts = _count_lost_slots(observed)
+    lost_slots = _list_lost_slots(observed)
+    lost_counts = Counter(group_name for group_name, _ in lost_slots)
+    round_counts = Counter(number for _, number in lost_slots)
     commits = timeline.list_events(LedgerEvent.COMMIT)
     # A later commit of a round replaces an abandoned one.
     commit_times = {item.round_number: item.observed_seconds for item in commits}
@@ -129,6 +140,18 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         due_slots=due_count,
         lost_due_slots=dict(lost_counts),
         round_rate=round(round_rate, 4),
+        lost_due_slots_by_round={
+            number: count
+            for number, count in sorted(round_counts.items())
+            if count >= MIN_LISTED_LOSS * due_count / observed.plan.round_count
+        },
+        delays_by_round={
+            number: round(delay, 2)
+            for number, delay in enumerate(
+                compute_round_delays(timeline, observed.plan.round_seconds), 1
+            )
+            if delay >= MIN_LISTED_LOSS
+        },
         useful_share=_compute_useful_share(observed, round_rate),
         final_rounds=observed.state.final_round,
         fakes_signed=len(summary.fake_headers),
@@ -155,17 +178,18 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
     )
 
 
-def _count_lost_slots(observed: Observations) -> Counter[str]:
+def _list_lost_slots(observed: Observations) -> list[tuple[str, int]]:
+    """Return the group name and the round number of each."""
     final_hosts = {
         final.commit.round_number: {item.host_index for item in final.contributions}
         for final in observed.final_rounds
     }
-    return Counter(
-        truth.group_name
+    return [
+        (truth.group_name, round_number)
         for truth in observed.summary.participants
         for round_number in truth.due_rounds
         if truth.participant_index not in final_hosts.get(RoundNumber(round_number), ())
-    )
+    ]
 
 
 def _compute_reexecuted_share(final_rounds: Iterable[FinalRound]) -> float:
