@@ -148,7 +148,7 @@ def answer_in_progress(history, endpoint_name, *delays_seconds, **request_fields
 add_reply = DoctoredHistory.add_reply
 CASES = {
     Check.OWNER_ORDER: [
-        ("signed other exclusions", accept_without_exclusions),
+        ("signed other amendments", accept_without_exclusions),
         ("exclusions_digest is None", add_reply, "poll_duties", "exclusions_digest", None),
         ("exclusions is []", add_reply, "get_takedowns", "exclusions", ()),
         ("removed is", add_reply, "get_takedowns", "removed", NO_REMOVED_CHUNKS),

@@ -6,14 +6,15 @@ does not depend on this module. See journal/substitute-scheduling.md.
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator, Set
-from statistics import median_low
+from collections.abc import Iterable, Iterator, Set, Sized
 from typing import NamedTuple
+
+import numpy as np
 
 from roundledger.ledger.rounds import can_substitute
 from roundledger.ledger.state import LedgerState, Round
-from roundledger.protocol.contributions import SignedHeader
+from roundledger.ledger.table.views import get_contribution
+from roundledger.planning.samples import SampleWindows
 from roundledger.protocol.entries import Appointment, AppointSubstitutes
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -49,28 +50,28 @@ class _Candidate(NamedTuple):
 class SubstitutePlanner:
     def __init__(self, state: LedgerState) -> None:
         self._state = state
-        # Both by participant index.
-        self._samples_ms: dict[ParticipantIndex, deque[int]] = defaultdict(
-            lambda: deque(maxlen=MEASURED_SLOT_COUNT)
-        )
-        self._durations_ms: dict[ParticipantIndex, int] = {}
+        self._durations_ms = SampleWindows(MEASURED_SLOT_COUNT)
         # Those whose latest appointment timed out.
         self._timed_out: set[ParticipantIndex] = set()
         # The ledger time at which the latest plan's first executor times out.
         self.next_timeout_ms: int | None = None
 
-    def record_headers(self, signed_headers: Iterable[SignedHeader]) -> None:
+    def record_headers(self, signed_headers: Sized) -> None:
         """Call after the `Accept` entry with `signed_headers` is applied."""
-        state = self._state
-        for signed_header in signed_headers:
-            contribution = state.find_contribution(header := signed_header.body)
-            if contribution and contribution.accept_index == state.log_index:
-                round_, index = state.rounds[header.slot.round_number], header.executor_index
-                start_ms = _get_start_ms(round_, header.slot.host_index, index)
-                self._samples_ms[index].append(state.time_ms - start_ms)
-                self._durations_ms[index] = median_low(self._samples_ms[index])
-                if contribution.is_substituted:
-                    self._timed_out.discard(index)
+        state, table = self._state, self._state.table
+        if not len(rows := table.list_accepted_rows(state.log_index, len(signed_headers))):
+            return
+        items = table.contributions.take(rows)
+        opened_ms = np.array([round_.opened_ms for round_ in state.rounds.values()])
+        starts_ms = opened_ms[items["round_number"] - state.final_round - 1]
+        for offset in np.flatnonzero(items["executor"] != items["host"]):
+            item = get_contribution(table, rows[offset])
+            round_ = state.rounds[item.round_number]
+            starts_ms[offset] = _get_start_ms(round_, item.host_index, item.executor_index)
+            self._timed_out.discard(item.executor_index)
+        self._durations_ms.add_samples(
+            items["executor"].astype(np.int64), state.time_ms - starts_ms
+        )
 
     def list_incomplete_rounds(self) -> list[Round]:
         rounds = self._state.open_rounds
@@ -151,7 +152,7 @@ class SubstitutePlanner:
                     min(timeout_ms, max_wait_ms) if index == host_index else timeout_ms
                 )
                 if time_ms < end_ms:
-                    times_ms.append(start_ms + self._durations_ms.get(index, 0))
+                    times_ms.append(start_ms + (self._estimate_duration_ms(index) or 0))
                     self.next_timeout_ms = min(end_ms, self.next_timeout_ms or end_ms)
                 elif index == host_index:
                     late_hosts.add(index)
@@ -169,8 +170,12 @@ class SubstitutePlanner:
         is_widespread = late_count > max(MIN_CONGESTED_SLOT_COUNT, share_count)
         return is_widespread and time_ms < round_.opened_ms + max_wait_ms
 
+    def _estimate_duration_ms(self, participant_index: ParticipantIndex) -> int | None:
+        row = self._state.table.participant_rows.get(participant_index)
+        return None if row is None else self._durations_ms.compute_median(row)
+
     def _compute_timeout_ms(self, participant_index: ParticipantIndex) -> int:
-        duration_ms = self._durations_ms.get(participant_index)
+        duration_ms = self._estimate_duration_ms(participant_index)
         if duration_ms is None:
             return self._state.policy.substitute_timeout_ms
         return int(TIMEOUT_FACTOR * duration_ms) + TIMEOUT_SLACK_MS
@@ -181,7 +186,7 @@ class SubstitutePlanner:
         used_indexes = set()
         if round_.audits.policy.sample_ppm < MILLION:
             substituted = round_.list_substituted_contributions()
-            used_indexes = {contribution.header.executor_index for contribution in substituted}
+            used_indexes = {contribution.executor_index for contribution in substituted}
         newest = self._state.rounds[self._state.last_opened_round]
         candidates = []
         for index in idle_indexes:

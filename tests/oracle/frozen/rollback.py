@@ -9,6 +9,7 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import Rederivation
+from roundledger.protocol.probation import ProbationStatus
 from tests.oracle.frozen.audits import hooks as audit_hooks
 from tests.oracle.frozen.bases import find_first_influenced_round
 from tests.oracle.frozen.lifecycle import RoundEvent, advance_phase
@@ -90,6 +91,13 @@ def rederive_rounds(
         roll_back(state, min(struck + tainted), min(tainted, default=None))
 
 
+def _postpone_probations(state: LedgerState) -> None:
+    """The keys of one incident return together, so those that are still faulty share a rollback."""
+    for probation in state.audits.probations.values():
+        if probation.status is ProbationStatus.PENDING:
+            probation.start_ms = max(probation.start_ms, state.time_ms + state.policy.window_ms)
+
+
 def apply_convictions(
     state: LedgerState, convictions: Sequence[Conviction], disproved: Sequence[Contribution] = ()
 ) -> None:
@@ -105,6 +113,7 @@ def apply_convictions(
             for item in state.suspicions
             if item.first.body.executor_index not in state.convictions
         ]
+        _postpone_probations(state)
         state.certificate_link = state.link
         audit_hooks.record_convictions(state)
 

@@ -2,6 +2,7 @@
 
 from enum import StrEnum
 
+from roundledger.protocol.progress import TrainingProgress
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.certificates import AncestorStatus, Certificate, InclusionProof
@@ -116,6 +117,8 @@ class Status(Reply, frozen=True):
     successor_urls: tuple[str, ...] = ()
     # An estimate of the part of the online keys' compute that went into the head round.
     useful_share: float | None = None
+    # None from a replica of an earlier release.
+    training: TrainingProgress | None = None
 
 
 class RoundSummary(Message, frozen=True):

@@ -12,14 +12,11 @@ from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
+from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
 from roundledger.server.referee.struck_work import list_presumed_headers, list_unchecked_work
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
-# A skipped audit has timed out at its auditor and all three replacements, if that many exist.
-MIN_LATE_AUDITORS = 4
-# This many of them have passed a later contribution.
-MIN_SKIPPING_AUDITORS = 2
 
 
 class Case(NamedTuple):
@@ -76,13 +73,14 @@ def list_cases(
     for dispute in state.disputes:
         case = Case(dispute.challenge.body.header, dispute.stripe_weights)
         disputed[_rank_dispute(state, dispute)].append(case)
-    passed = (build_case(item.header) for item in influential if item.has_pass)
+    passed = (item.header for item in influential if item.has_pass)
+    holding = map(build_case, (*passed, *list_last_audits(state)))
     urgent_groups = (
         (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
         map(build_case, _iterate_first_probation_work(state)),
         disputed[_Urgency.HOLDS_ROUNDS],
-        sorted(passed, key=lambda case: case.slot.round_number),
+        sorted(holding, key=lambda case: case.slot.round_number),
         disputed[_Urgency.HOLDS_NOTHING],
         (build_case(item.header) for item in struck),
     )
@@ -104,7 +102,7 @@ def list_cases(
         *map(share.order_cases, urgent_groups),
         replayable,
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
-        islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
+        islice(map(build_case, iterate_skipped_audits(state)), MAX_AUDIT_CASES),
         suspected,
         hinted,
         share.order_cases(map(build_case, list_presumed_headers(state))),
@@ -130,41 +128,3 @@ def _iterate_first_probation_work(state: LedgerState) -> Iterator[SignedHeader]:
                 item = round_.find_contribution(index)
                 if item and not item.is_reexecuted and has_pending_audit(state, item):
                     yield item.signed_header
-
-
-def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:
-    """Yield the audits that hold finality although their auditors pass later contributions.
-
-    The program may raise on such a slot, and then no reassignment helps. Auditors that have
-    paused pass nothing, so their work does not reach the referee.
-    """
-    pass_ids: dict[int, int] | None = None
-    min_late_count = max(
-        MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
-    )
-    for audit in state.audits.iterate_audits():
-        if len(audit.assignees or audit.assignments) < min_late_count:
-            continue
-        late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
-        # In version 1, an audit that every live auditor has had is reassigned as soon as it is due.
-        is_circulating = len(audit.assignees) >= len(state.audits.capacities)
-        is_late = is_circulating or state.time_ms >= audit.deadline_ms
-        late_indexes += audit.assignees[: None if is_late else -1]
-        if not audit.is_required or len(set(late_indexes)) < min_late_count:
-            continue
-        pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids
-        active_count = sum(
-            pass_ids.get(index, 0) > audit.contribution_id for index in set(late_indexes)
-        )
-        if active_count >= MIN_SKIPPING_AUDITORS:
-            yield Case(audit.signed_header, state.get_stripe_weights(audit.signed_header.body))
-
-
-def _find_latest_passes(state: LedgerState) -> dict[int, int]:
-    """Return the highest contribution id that each auditor has passed in the non-final rounds."""
-    pass_ids: dict[int, int] = {}
-    for round_ in state.rounds.values():
-        for contribution in round_.iterate_contributions():
-            for index in contribution.audits.auditor_indexes:
-                pass_ids[index] = max(pass_ids.get(index, 0), contribution.contribution_id)
-    return pass_ids

@@ -1,0 +1,79 @@
+"""The required audits that the referee runs although auditors have them."""
+
+from collections.abc import Iterator
+
+from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.manifest import MILLION
+
+# A skipped audit has timed out at its auditor and all three replacements, if that many exist.
+MIN_LATE_AUDITORS = 4
+# This many of them have passed a later contribution.
+MIN_SKIPPING_AUDITORS = 2
+# Of a round's sample. More pending audits show a lack of auditors, which no referee makes up for.
+MAX_LAST_AUDIT_SHARE = 0.05
+
+
+def list_last_audits(state: LedgerState) -> list[SignedHeader]:
+    """Return the few audits that hold the oldest round after its challenge window.
+
+    Their auditors may be slow or gone, or a conviction has just voided their passes. Unlike a new
+    draw, the referee gives colluders no further chance.
+    """
+    round_ = state.oldest_round
+    if not round_ or round_.window_start_ms is None:
+        return []
+    sample_count = round_.contribution_count * round_.audits.policy.sample_ppm / MILLION
+    is_overdue = state.time_ms >= round_.window_start_ms + state.policy.window_ms
+    pending_count = round_.audits.count_members(RowSet.REQUIRED)
+    if not (is_overdue and 0 < pending_count <= MAX_LAST_AUDIT_SHARE * sample_count):
+        return []
+    rows = state.table.list_members(RowSet.REQUIRED)
+    rows = rows[state.table.contributions["round_number"][rows] == round_.round_number]
+    return [audit.signed_header for audit in _iterate_audits(state, rows)]
+
+
+def _iterate_audits(state: LedgerState, rows: Integers) -> Iterator[Audit]:
+    return map(state.audits.get_audit, state.table.list_ids(rows))
+
+
+def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
+    """Yield the audits that hold finality although their auditors pass later contributions.
+
+    The program may raise on such a slot, and then no reassignment helps. Auditors that have
+    paused pass nothing, so their work does not reach the referee.
+    """
+    pass_ids: dict[int, int] | None = None
+    min_late_count = max(
+        MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
+    )
+    rows, columns = state.table.list_members(RowSet.PENDING), state.table.contributions
+    assignment_counts = columns["stop"][rows] - columns["start"][rows]
+    for audit in _iterate_audits(state, rows[assignment_counts >= min_late_count]):
+        if len(audit.assignees or audit.assignments) < min_late_count:
+            continue
+        late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
+        # In version 1, an audit that every live auditor has had is reassigned as soon as it is due.
+        is_circulating = len(audit.assignees) >= len(state.audits.capacities)
+        is_late = is_circulating or state.time_ms >= audit.deadline_ms
+        late_indexes += audit.assignees[: None if is_late else -1]
+        if not audit.is_required or len(set(late_indexes)) < min_late_count:
+            continue
+        pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids
+        active_count = sum(
+            pass_ids.get(index, 0) > audit.contribution_id for index in set(late_indexes)
+        )
+        if active_count >= MIN_SKIPPING_AUDITORS:
+            yield audit.signed_header
+
+
+def _find_latest_passes(state: LedgerState) -> dict[int, int]:
+    """Return the highest contribution id that each auditor has passed in the non-final rounds."""
+    pass_ids: dict[int, int] = {}
+    for round_ in state.rounds.values():
+        for contribution in round_.iterate_contributions():
+            for index in contribution.audits.auditor_indexes:
+                pass_ids[index] = max(pass_ids.get(index, 0), contribution.contribution_id)
+    return pass_ids
