@@ -2,15 +2,22 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, StaySilent
 from roundledger.harness.behaviors.base import FakeCreated
+from roundledger.planning.incidents import find_incident_blocker
 from roundledger.protocol import entries
+from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Finding
-from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.manifest import MILLION, PolicyV2
+from roundledger.server.referee.cases import list_cases
+from roundledger.server.referee.late_audits import list_last_audits
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
+from tests.ledger.script import LedgerScript, compute_result
 from tests.referee.test_mistakes import FULL_AUDITS
 from tests.simulation.adversaries import DelayOthersWork
 from tests.simulation.cluster import SimulatedCluster
@@ -124,3 +131,67 @@ def test_key_that_is_still_faulty_after_its_probation_taints_nothing():
     [return_entry] = state.audits.pardons[HONEST_COUNT]
     assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
     assert state.taints and all(item.log_index < return_entry.log_index for item in state.taints)
+
+
+def create_script(host_count):
+    script = LedgerScript(
+        host_count,
+        (),
+        audit={"sample_ppm": MILLION},
+        defaults=PolicyV2(round_ms=1_000),
+        window_ms=4_000,
+    )
+    script.apply(entries.ActivateRevision(2))
+    for _ in range(4):
+        script.open_round()
+        script.accept_hosts()
+        script.seal_round()
+        script.apply(script.build_commit())
+    return script
+
+
+def commit_again(script):
+    while round_ := script.state.current_round:
+        script.apply(entries.Seal(round_.open_index))
+        script.apply(script.build_commit())
+
+
+def test_new_round_waits_briefly_while_several_keys_hold_finality():
+    script = create_script(5)
+    for index in range(3):
+        assert not find_incident_blocker(script.state, script.time_ms)
+        script.convict_participant(index)
+        commit_again(script)
+    assert "3 convicted keys" in find_incident_blocker(script.state, script.time_ms + 749).message
+    assert not find_incident_blocker(script.state, script.time_ms + 750)
+    for item in list(script.state.oldest_round.struck.values()):
+        script.reexecute_header(item.signed_header)
+    assert not find_incident_blocker(script.state, script.time_ms)
+
+
+def test_keys_of_one_incident_return_together():
+    script = create_script(5)
+    for index in range(2):
+        header = script.get_header(4, index)
+        wrong_result = compute_result(header.body.slot, "other")
+        script.apply(entries.RecordVerdict(Verdict(header, (), wrong_result)))
+        script.time_ms += 500
+    start_times = [item.start_ms for item in script.state.audits.probations.values()]
+    assert start_times == [script.time_ms - 500 + 4_000] * 2
+
+
+def test_referee_runs_only_the_last_audits_of_an_overdue_round():
+    script = create_script(40)
+    headers = [script.get_header(1, index) for index in range(40)]
+    for header in headers[3:]:
+        script.reexecute_header(header)
+    script.time_ms += 1_000
+    overdue_state = replace(script.state, time_ms=script.time_ms)
+    assert list_last_audits(overdue_state) == []
+    script.time_ms -= 1
+    script.reexecute_header(headers[2])
+    assert list_last_audits(script.state) == []
+    script.time_ms += 1
+    script.apply(entries.Tick())
+    assert list_last_audits(script.state) == headers[:2]
+    assert [case.header for case in list_cases(script.state)[:2]] == headers[:2]

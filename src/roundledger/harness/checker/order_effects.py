@@ -39,7 +39,8 @@ class OrderEffectChecker:
                     Check.OWNER_ORDER,
                     reply,
                     last_opened_round=state.last_opened_round,
-                    amendments=terms.amendments,
+                    exclusions=terms.exclusions,
+                    training=terms.training,
                     removed=terms.removed_chunks,
                 )
             case ownership.OrdersReply() if isinstance(request, ownership.OrdersRead):

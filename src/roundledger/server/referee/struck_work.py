@@ -4,7 +4,6 @@ Waiting for a check costs finality, and presuming a fake costs the recomputation
 round, which all struck work shares. See journal/presumed-fakes.md.
 """
 
-from bisect import bisect_left
 from typing import NamedTuple
 
 from roundledger.ledger.audits.hooks import list_liable_auditors
@@ -19,9 +18,10 @@ from roundledger.protocol.identifiers import ContributionId, RoundNumber
 MIN_CHECK_ROUND_FRACTION = 1 / 20
 # From this many round lengths of queued work on, the presumptions that cost little are made.
 BUSY_ROUND_COUNT = 1
-# Recomputed rounds need a new challenge window, so a queue of that length is no reason for them.
-# It counts as at least this many round lengths.
-MIN_WINDOW_ROUND_COUNT = 4
+# The checks of several keys may take this share of a challenge window, or this many round lengths.
+# A longer queue feeds itself: each later conviction strikes the rounds that it keeps from finality.
+MAX_QUEUE_WINDOW_FRACTION = 3 / 4
+MIN_QUEUE_ROUND_COUNT = 3
 
 
 class StruckWork(NamedTuple):
@@ -80,29 +80,14 @@ def select_presumed_work(
     # By the round that they would taint: the checks that the selection leaves necessary.
     numbers = sorted(filter(None, (item.influenced_round for item in unchecked)))
     numbers = [number for number in numbers if not first_round or number < first_round]
-    first_round = _choose_first_round(state, numbers, check_ms / round_ms) or first_round
+    window_ms = MAX_QUEUE_WINDOW_FRACTION * state.policy.window_ms
+    max_count = int(max(window_ms, MIN_QUEUE_ROUND_COUNT * round_ms) / check_ms)
+    is_shared = len({item.header.body.executor_index for item in unchecked}) > 1
+    if is_shared and len(numbers) > max_count:
+        first_round = numbers[max_count]
     if first_round is None:
         return selected
     return [item for item in unchecked if (item.influenced_round or first_round) >= first_round]
-
-
-def _choose_first_round(
-    state: LedgerState, numbers: list[RoundNumber], check_rounds: float
-) -> RoundNumber | None:
-    """Return the round from which on a recomputation saves the most time, if it saves any.
-
-    Each of the sorted `numbers` is what one pending check could taint. Times are in round lengths.
-    """
-    window_rounds = max(MIN_WINDOW_ROUND_COUNT, state.policy.window_ms / state.policy.round_ms)
-    untainted = [number for number, item in state.rounds.items() if not item.base.is_tainted]
-
-    def compute_saving(number: RoundNumber) -> float:
-        remaining_rounds = max(window_rounds, bisect_left(numbers, number) * check_rounds)
-        recomputed_count = len(untainted) - bisect_left(untainted, number)
-        return len(numbers) * check_rounds - remaining_rounds - recomputed_count
-
-    best = max(dict.fromkeys(reversed(numbers)), key=compute_saving, default=None)
-    return best if best and compute_saving(best) > 0 else None
 
 
 def _is_cheap(state: LedgerState, item: StruckWork, is_busy: bool) -> bool:
