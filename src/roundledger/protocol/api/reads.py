@@ -2,7 +2,6 @@
 
 from enum import StrEnum
 
-from roundledger.protocol.progress import TrainingProgress
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.certificates import AncestorStatus, Certificate, InclusionProof
@@ -30,6 +29,7 @@ from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.probation import ProbationStatus
+from roundledger.protocol.progress import TrainingProgress
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.versions import UNNAMED_PROTOCOL_VERSION
