@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, cast
@@ -298,9 +298,13 @@ class Auditor:
         self._change_event.set()
         header = audit.task.header.body
         load_inputs = partial(self._context.load_inputs, header.slot, audit.task.stripe_weights)
-        inputs = await self._loads.load_in_background(load_inputs)
-        send_hints = partial(self._send_hints, audit.task)
-        return await reexecute_header(self._context, header, inputs, send_hints)
+        send_hints, resources = partial(self._send_hints, audit.task), self._context.resources
+        reservation = resources.weights_cache.reservations.reserve_base(
+            header.slot.base_digest, 2 * resources.round_ms
+        )
+        async with reservation if resources.program.reads_weights else nullcontext():
+            inputs = await self._loads.load_in_background(load_inputs)
+            return await reexecute_header(self._context, header, inputs, send_hints)
 
     def _send_hints(self, task: AuditTask) -> None:
         """Let the referees start while this machine repeats its execution. Nothing is retried."""

@@ -6,13 +6,14 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 from msgspec import Struct
 
 from roundledger.client.machine_report import MachineReport, read_machine_report
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.owner.forecast.pace import BYTES_PER_MBIT
 from roundledger.owner.settings import RunSettings
-from roundledger.planning.audits.weights import CAPACITY_MARGIN, DUE_SHARE, Device
+from roundledger.planning.audits.weights import CAPACITY_MARGIN, DUE_SHARE, Devices
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.registry import find_program_class
@@ -124,9 +125,10 @@ class WorkSizer:
         audits, round_seconds = self._settings.audits, self._settings.rounds.round_seconds
         audit_count = audits.audit_rate * (1 + audits.repeat_rate)
         seconds = self._list_admitted_seconds(local_steps)
-        capacities = (Device(item / round_seconds, True).compute_capacity(1) for item in seconds)
+        devices = Devices(np.array(seconds) / round_seconds, np.ones(len(seconds), bool))
+        capacities = devices.compute_capacities(np.zeros(len(seconds), int))
         max_count = audit_count * MAX_SHARE_PERCENT / 100
-        total_count = sum(min(max_count, item / CAPACITY_MARGIN) for item in capacities)
+        total_count = float(np.minimum(max_count, capacities / CAPACITY_MARGIN).sum())
         return total_count >= audit_count * len(seconds)
 
 
