@@ -1,11 +1,11 @@
 """The paged reads behind the dashboard."""
 
-from collections import Counter
-
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
+from roundledger.ledger.certification import list_voided_contributions
 from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
@@ -13,27 +13,27 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVariation, RecordVerdict
 from roundledger.protocol.evidence import FraudProof
-from roundledger.protocol.history import FinalContribution, FinalRound
+from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.replica.api.activity import ActivityIndex
+from roundledger.server.replica.api.final_pages import FinalPages
+from roundledger.server.replica.api.table_reads import count_audits
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.presence import PresenceTable
 from roundledger.server.replica.state.applier import Applier
-from roundledger.server.replica.state.final_rounds import find_host_offset
 from roundledger.server.replica.state.history import HistoryStore
-from roundledger.server.replica.state.history_records import RoundDetails
 from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
     find_current_contribution,
-    iterate_current_contributions,
-    list_current_contributions,
+    list_current_rows,
     summarize_participant,
     summarize_round,
 )
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 CACHED_EVIDENCE_COUNT = 1024
+CACHED_ROUND_COUNT = 4 * browsing.HOST_PAGE_ROUNDS
 
 
 def _summarize_final_slot(
@@ -79,7 +79,7 @@ class BrowsingService:
         self._applier = applier
         self._state = applier.state
         self._history = history
-        self._details: SharedCache[RoundDetails] = SharedCache(browsing.HOST_PAGE_ROUNDS)
+        self._final_pages: SharedCache[FinalPages] = SharedCache(CACHED_ROUND_COUNT)
         self._evidence: SharedCache[EvidenceSummary] = SharedCache(CACHED_EVIDENCE_COUNT)
 
     async def list_participants(self, request: browsing.PageRead) -> browsing.ParticipantsReply:
@@ -101,27 +101,41 @@ class BrowsingService:
             raise NotFoundError(f"round {number} has not opened")
         if number > state.final_round:
             round_ = state.rounds[number]
-            current = list_current_contributions(round_)
+            rows = list_current_rows(round_)
             summary = self._applier.memoize(
                 ("summary", number), lambda: summarize_round(state, round_)
             )
-            slots = tuple(map(self._summarize_slot, current[page]))
+            slots = tuple(
+                self._summarize_slot(get_contribution(state.table, row))
+                for row in rows[page].tolist()
+            )
             struck = round_.list_struck_contributions()[page]
             return browsing.RoundSlotsReply(
-                position, len(current), slots, summary.reexecuted_count, struck
+                position, len(rows), slots, summary.reexecuted_count, struck
             )
-        final_round = await self._load_final_round(number)
-        await self._applier.prepare_read(request)
-        position = state.position
-        final, struck = final_round.contributions, final_round.struck[page]
-        slots = tuple(_summarize_final_slot(state, number, item) for item in final[page])
-        verified_count = sum(is_still_verified(state, number, item) for item in final)
-        return browsing.RoundSlotsReply(position, len(final), slots, verified_count, struck)
+        pages, voided_passes = await self._load_final_round(number), self._voided_passes
+        while True:
+            await self._applier.prepare_read(request)
+            if voided_passes.is_current():
+                voided = voided_passes.list_contributions(number)
+                break
+            if (candidates := voided_passes.get_partial_scan().get(number)) is not None:
+                voided = list_voided_contributions(state, number, candidates)
+                break
+            await voided_passes.scan_round(number)
+        final = pages.list_contributions(page.start, page.stop)
+        return browsing.RoundSlotsReply(
+            state.position,
+            pages.count_contributions(),
+            tuple(_summarize_final_slot(state, number, item) for item in final),
+            pages.reexecuted_count - len(voided),
+            pages.struck[page],
+        )
 
     async def list_host_slots(self, request: browsing.HostSlotsRead) -> browsing.HostSlotsReply:
         index = request.participant_index
         await self._activity.scan_history(index)
-        state, final_rounds = self._state, dict[int, FinalRound]()
+        state, final_rounds = self._state, dict[int, FinalPages]()
         while True:  # The state may change during a load.
             await self._applier.prepare_read(request)
             slots, audits = self._list_non_final_work(index)
@@ -138,10 +152,9 @@ class BrowsingService:
             for number in missing_numbers:
                 final_rounds[number] = await self._load_final_round(number)
         for number in final_numbers:
-            contributions = final_rounds[number].contributions
-            if (offset := find_host_offset(contributions, index)) is not None:
-                slots.insert(0, _summarize_final_slot(state, number, contributions[offset]))
-            if passed_count := sum(index in item.auditor_indexes for item in contributions):
+            if contribution := final_rounds[number].find_contribution(index):
+                slots.insert(0, _summarize_final_slot(state, number, contribution))
+            if passed_count := final_rounds[number].count_passes(index):
                 audits.insert(0, browsing.AuditCounts(RoundNumber(number), passed_count, 0))
         return browsing.HostSlotsReply(
             state.position,
@@ -185,11 +198,12 @@ class BrowsingService:
         evidence = await self._evidence.get_value(log_index, lambda: self._load_evidence(log_index))
         return browsing.EvidenceReply(position, evidence)
 
-    async def _load_final_round(self, round_number: int) -> FinalRound:
-        details = await self._details.get_value(
-            round_number, lambda: self._history.load_details(round_number)
-        )
-        return details.final_round
+    async def _load_final_round(self, round_number: int) -> FinalPages:
+        async def load_pages() -> FinalPages:
+            details = await self._history.load_details(round_number)
+            return FinalPages.from_round(details.final_round)
+
+        return await self._final_pages.get_value(round_number, load_pages)
 
     async def _load_evidence(self, log_index: int) -> EvidenceSummary:
         encoded_entry, *_ = await self._log.read_entries(log_index, max_bytes=1)
@@ -211,33 +225,16 @@ class BrowsingService:
         self, index: ParticipantIndex
     ) -> tuple[list[SlotSummary], list[browsing.AuditCounts]]:
         rounds = self._state.rounds
-        passed, pending = self._applier.memoize("audit_counts", self._count_audits)
+        passed, pending = count_audits(self._state, index)
         slots = [
             self._summarize_slot(contribution)
             for round_ in rounds.values()
             if (contribution := find_current_contribution(round_, index))
         ]
         audits = [
-            browsing.AuditCounts(number, passed[number, index], pending[number, index])
-            for number in rounds
+            browsing.AuditCounts(number, passed[number], pending[number]) for number in rounds
         ]
         return slots, [item for item in audits if item.passed_count or item.pending_count]
-
-    def _count_audits(
-        self,
-    ) -> tuple[
-        Counter[tuple[RoundNumber, ParticipantIndex]],
-        Counter[tuple[RoundNumber, ParticipantIndex | None]],
-    ]:
-        """Count passes and pending audits, by round and auditor."""
-        passed = Counter(
-            (number, index)
-            for number, round_ in self._state.rounds.items()
-            for item in iterate_current_contributions(round_)
-            for index in item.audits.auditor_indexes
-        )
-        audits = self._state.audits.iterate_audits()
-        return passed, Counter((audit.round_number, audit.latest_auditor) for audit in audits)
 
     def _summarize_slot(self, contribution: Contribution) -> SlotSummary:
         header, pending_audit = contribution.header, None

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import select_pardons
-from roundledger.ledger.audits.standing import is_still_verified, is_verified
+from roundledger.ledger.audits.standing import is_still_verified, select_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.certification import list_voided_contributions, list_withdrawals
 from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
@@ -32,7 +32,7 @@ from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
-    list_current_contributions,
+    list_current_rows,
     summarize_participant,
     summarize_round,
 )
@@ -116,7 +116,7 @@ class ReadService:
         voided = list_voided_contributions(state, number, contributions)
         return reads.RoundReply(
             state.position,
-            self._update_summary(summary, contributions),
+            self._update_summary(summary, voided),
             loaded.headers,
             reexecuted_hosts,
             final_round.base_commit,
@@ -180,16 +180,13 @@ class ReadService:
         return self._applier.memoize(key, lambda: summarize_round(self._state, round_))
 
     def _describe_round(self, round_: Round) -> reads.RoundReply:
-        contributions = list_current_contributions(round_)
+        table, rows = self._state.table, list_current_rows(round_)
+        verified_rows = rows[select_verified(self._state, rows)]
         return reads.RoundReply(
             self._state.position,
             self._summarize_round(round_),
-            tuple(contribution.signed_header for contribution in contributions),
-            tuple(
-                item.header.slot.host_index
-                for item in contributions
-                if is_verified(self._state, item)
-            ),
+            tuple(table.decode_headers(rows)),
+            tuple(table.list_indexes(table.contributions["host"][verified_rows])),
             find_abandoned_base(self._state, round_),
             tuple(list_retained_commits(self._state, round_.round_number)),
             round_.list_struck_contributions(),

@@ -6,6 +6,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.rpc import NodeRole
+from roundledger.server.replica.api.table_reads import list_awaited_auditors
 from roundledger.server.replica.presence import PresenceTable
 
 MAX_LISTED_INDEXES = 10
@@ -64,9 +65,7 @@ def _describe_auditors(state: LedgerState, presence: PresenceTable) -> Iterator[
     elif presence.is_known and not auditors & presence.auditing_indexes:
         yield f"no auditor is online and auditing (enrolled: {_format_indexes(auditors)})"
     else:
-        audits = [audit for audit in state.audits.iterate_audits() if audit.is_required]
-        first_round = min((audit.round_number for audit in audits), default=0)
-        assignees = {audit.latest_auditor for audit in audits if audit.round_number == first_round}
+        assignees = list_awaited_auditors(state)
         yield from _describe_awaited("auditors", auditors & assignees, presence)
         if None in assignees and presence.is_known:
             yield from _describe_awaited(

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from roundledger.protocol.contributions import SignedHeader, Slot, build_contribution_tree
+from roundledger.protocol.contributions import SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Accept, Entry
@@ -23,6 +23,7 @@ from roundledger.server.replica.state.shared_cache import SharedCache
 
 CACHED_ROUND_COUNT = 16
 LOG_READ_BYTES = 128 * 1024
+HEADERS_PER_ITERATION = 2_048
 
 
 def find_host_offset(
@@ -64,13 +65,19 @@ class FinalRounds:
         details = await self._history.load_details(round_number)
         async with self._load_lock:
             headers = await self._read_headers(details.final_round)
-            tree = build_contribution_tree(self._run_id, (header.body for header in headers))
+            leaves: list[Digest] = []
+            for start in range(0, len(headers), HEADERS_PER_ITERATION):
+                part = headers[start : start + HEADERS_PER_ITERATION]
+                leaves += (hash_header(self._run_id, header.body) for header in part)
+                await asyncio.sleep(0)
+            tree = MerkleTree(leaves)
         return LoadedRound(details.final_round, details.unaudited_counts, headers, tree)
 
     async def _read_headers(self, final_round: FinalRound) -> tuple[SignedHeader, ...]:
         contributions, commit = final_round.contributions, final_round.commit
         unread_indexes = {contribution.accept_index for contribution in contributions}
-        headers: dict[tuple[int, Slot, int], SignedHeader] = {}
+        headers: dict[tuple[int, int, int], SignedHeader] = {}
+        base = commit.round_number, final_round.compute_base_digest()
         while unread_indexes:
             first_index = min(unread_indexes)
             encoded_entries = await self._log.read_entries(first_index, LOG_READ_BYTES)
@@ -82,15 +89,11 @@ class FinalRounds:
                     accept = cast(Accept, decode(encoded_entry, Entry).command)
                     for header in accept.headers:
                         # Of two headers for one slot, the ledger accepted the first.
-                        key = (log_index, header.body.slot, header.body.executor_index)
-                        headers.setdefault(key, header)
+                        if ((slot := header.body.slot).round_number, slot.base_digest) == base:
+                            key = log_index, slot.host_index, header.body.executor_index
+                            headers.setdefault(key, header)
             await asyncio.sleep(0)
-        base_digest = final_round.compute_base_digest()
         return tuple(
-            headers[
-                item.accept_index,
-                Slot(commit.round_number, base_digest, item.host_index),
-                item.executor_index,
-            ]
+            headers[item.accept_index, item.host_index, item.executor_index]
             for item in contributions
         )

@@ -1,9 +1,10 @@
 """The public summaries of rounds and participants."""
 
-from collections.abc import Collection
+import numpy as np
 
-from roundledger.ledger.audits.standing import is_verified
+from roundledger.ledger.audits.standing import select_verified
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.table.layout import Integers
 from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
@@ -47,13 +48,9 @@ def shows_contributions(round_: Round) -> bool:
     return round_.phase is not Phase.ABANDONED
 
 
-def iterate_current_contributions(round_: Round) -> Collection[Contribution]:
-    return round_.iterate_contributions() if shows_contributions(round_) else ()
-
-
-def list_current_contributions(round_: Round) -> list[Contribution]:
-    """In order of host index."""
-    return round_.list_ordered_contributions() if shows_contributions(round_) else []
+def list_current_rows(round_: Round) -> Integers:
+    """Return rows of the table, in order of host index."""
+    return round_.list_ordered_rows() if shows_contributions(round_) else np.zeros(0, np.int64)
 
 
 def find_current_contribution(round_: Round, host_index: ParticipantIndex) -> Contribution | None:
@@ -61,14 +58,14 @@ def find_current_contribution(round_: Round, host_index: ParticipantIndex) -> Co
 
 
 def summarize_round(state: LedgerState, round_: Round) -> RoundSummary:
-    contributions = iterate_current_contributions(round_)
+    rows = round_.list_rows()[: None if shows_contributions(round_) else 0]
     return build_summary(
         round_.round_number,
         round_.base_digest,
         round_.commit,
         phase=round_.phase,
-        contribution_count=len(contributions),
-        reexecuted_count=sum(is_verified(state, contribution) for contribution in contributions),
+        contribution_count=len(rows),
+        reexecuted_count=int(select_verified(state, rows).sum()),
         loss_micronats=round_.loss_micronats,
         finalized_ms=None,
     )
