@@ -2,16 +2,17 @@
 
 import json
 import re
+import ssl
 import statistics
 import threading
 import time
-import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
+from urllib.request import urlopen
 
 import psutil
 
@@ -45,6 +46,8 @@ class NodeSample(NamedTuple):
 
 def iterate_samples() -> Iterator[tuple[int, NodeSample]]:
     """Yield the process id and a sample of each node of this benchmark that answers."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # Only for its own nodes, on loopback.
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     for process in psutil.Process().children():
         with suppress(psutil.Error, OSError):
             if "--addresses" not in (arguments := process.cmdline()):
@@ -52,8 +55,9 @@ def iterate_samples() -> Iterator[tuple[int, NodeSample]]:
             path, _, addresses = arguments[-3:]
             config, metrics = NodeDirectory(Path(path)).read_config(), {}
             if config.role is NodeRole.REPLICA:
-                url = f"http://{json.loads(addresses)['listen']}/metrics"
-                with urllib.request.urlopen(url, timeout=SAMPLE_INTERVAL_SECONDS) as reply:
+                scheme = "https" if config.tls.enabled else "http"
+                url = f"{scheme}://{json.loads(addresses)['listen']}/metrics"
+                with urlopen(url, timeout=SAMPLE_INTERVAL_SECONDS, context=context) as reply:
                     lines = _METRIC_LINE.findall(reply.read().decode())
                 metrics = {name: float(value) for name, value in lines}
             role = "leader" if metrics.get("replica_is_leader") else config.role.value
