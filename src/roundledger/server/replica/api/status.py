@@ -15,6 +15,7 @@ from roundledger.planning.useful_share import estimate_useful_share
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
+from roundledger.server.replica.api.progress import summarize_training
 from roundledger.server.replica.api.waits import (
     DurationTracker,
     describe_referee_outage,
@@ -116,6 +117,7 @@ class StatusService:
             round_ms=state.policy.round_ms,
             successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
             useful_share=estimate_useful_share(state),
+            training=summarize_training(state),
         )
 
     def _get_log_status(self) -> LogStatus:
