@@ -35,6 +35,7 @@ from roundledger.training.memory import free_spare_blocks
 DERIVATION_WAIT_MS = 500
 # A new member may need the head's state before a majority can commit the next round. That state is
 # rebuilt once a result has waited for this share of a round, and this multiple of its derivation.
+# A pause or a hanging disk can lengthen a derivation, so it counts for at most that share.
 STALL_ROUND_FRACTION = 1 / 4
 STALL_DERIVATION_MULTIPLE = 10
 # A replay hashes the state after at most this many rounds.
@@ -285,7 +286,8 @@ class Deriver:
         if self._stall_timer:
             self._stall_timer.cancel()
         round_ms, self._is_stalled = self._ledger.state.policy.round_ms, False
-        delay_ms = max(STALL_ROUND_FRACTION * round_ms, STALL_DERIVATION_MULTIPLE * derivation_ms)
+        min_delay_ms = STALL_ROUND_FRACTION * round_ms
+        delay_ms = max(min_delay_ms, STALL_DERIVATION_MULTIPLE * min(derivation_ms, min_delay_ms))
         self._stall_timer = asyncio.get_running_loop().call_later(delay_ms / 1000, record_stall)
 
     async def _advance(
