@@ -6,7 +6,6 @@ advanced in place, unless something refers to it, so no frame here keeps a paren
 See journal/step-in-place.md.
 """
 
-import asyncio
 from contextlib import nullcontext, suppress
 
 from roundledger.concurrency import get_monotonic_ms
@@ -20,6 +19,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.round_sums import RoundSums
+from roundledger.server.aggregator.derive.stall_timer import StallTimer
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.derive.stepper import Stepper
 from roundledger.server.aggregator.pacing import BulkPacer
@@ -33,11 +33,6 @@ from roundledger.training.memory import free_spare_blocks
 
 # How long a read waits for this member to compute a round that a majority has committed.
 DERIVATION_WAIT_MS = 500
-# A new member may need the head's state before a majority can commit the next round. That state is
-# rebuilt once a result has waited for this share of a round, and this multiple of its derivation.
-# A pause or a hanging disk can lengthen a derivation, so it counts for at most that share.
-STALL_ROUND_FRACTION = 1 / 4
-STALL_DERIVATION_MULTIPLE = 10
 # A replay hashes the state after at most this many rounds.
 MAX_UNHASHED_ROUNDS = 8
 
@@ -69,8 +64,7 @@ class Deriver:
         self._taken_commit: StripeCommit | None = None
         # The round number and the digest of a delta whose state is being hashed.
         self._early_deltas: list[tuple[int, Digest]] = []
-        self._stall_timer: asyncio.TimerHandle | None = None
-        self._is_stalled = False
+        self._stall_timer = StallTimer(store)
         self._may_skip_hashes = True
         self._needs_recomputation = False
         # From the start, or from a replay's wait for repair, until the head is reached.
@@ -149,7 +143,7 @@ class Deriver:
             with self._pacer.prioritize_delta():
                 await self._prepare_candidate(newest, round_, round_.seal_index)
             return
-        if self._is_stalled and self.candidates and not self._states.list_cached():
+        if self._stall_timer.has_expired and self.candidates and not self._states.list_cached():
             self.candidates = []  # Their results stay, and their commits are replayed.
             self._store.changes.notify()
         for round_ in state.open_rounds:
@@ -217,6 +211,8 @@ class Deriver:
                 del self._unconfirmed[0]
                 if len(self.candidates) > len(self._unconfirmed):
                     self._add_newest(self.candidates.pop(0))
+                if not self._unconfirmed:
+                    self._stall_timer.cancel()
                 store.changes.notify()
                 await self._store_committed_delta(commit)
 
@@ -274,21 +270,8 @@ class Deriver:
         self.candidates = [*self.candidates, held][-max_count:]
         self._unconfirmed.append(held.commit)
         self._early_deltas, self._taken_commit = [], None
-        self._restart_stall_timer(get_monotonic_ms() - start_ms)
+        self._stall_timer.restart(get_monotonic_ms() - start_ms)
         self._store.changes.notify()
-
-    def _restart_stall_timer(self, derivation_ms: int) -> None:
-        def record_stall() -> None:
-            self._is_stalled = True
-            if self.candidates:
-                self._store.changes.notify()
-
-        if self._stall_timer:
-            self._stall_timer.cancel()
-        round_ms, self._is_stalled = self._ledger.state.policy.round_ms, False
-        min_delay_ms = STALL_ROUND_FRACTION * round_ms
-        delay_ms = max(min_delay_ms, STALL_DERIVATION_MULTIPLE * min(derivation_ms, min_delay_ms))
-        self._stall_timer = asyncio.get_running_loop().call_later(delay_ms / 1000, record_stall)
 
     async def _advance(
         self, draft: StateDraft, commit: StripeCommit, stripe_sum: StripeSum
