@@ -12,3 +12,11 @@ The second option had been [rejected](compact-sums.md), because repair took bare
 block, would then be replaced by its sum. Bare blocks now replace a round only if none of its updates survives. The blocks of a kept round stay: deleting them would race with a member that prunes it.
 
 **A wrong guess.** The first version uploaded only the sum. In three of four fault tests the group still re-executed the round, because its delta had missed the copy before finality. The delta now goes with the sum.
+
+## Rounds of a rollback
+
+A round with an abandoned commit kept its updates, because replay derives that commit. In a full-size run, one conviction thus archived 47 GB, as much as 85 other rounds.
+A round that is only summed again loses updates and gains none, so the abandoned sum is the final one plus the struck updates, which the archive keeps anyway. With `archive_sums`, such a round
+now becomes a sum too. So does a recomputed one, on whose abandoned commit no final update rests. The test is a count in the round's record, on which two replicas must agree.
+
+A backup's form had followed from the ledger, so a changed setting would have misread it. Its size now tells a sum from updates. Runs without `archive_sums` keep the old rule.

@@ -19,6 +19,7 @@ from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.pruned_sums import find_sum
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.results import fetch_delta, fetch_struck
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
@@ -180,11 +181,14 @@ class AbandonedCommitRepairer:
         is_complete = len(kept_hosts) + len(struck_digests) == commit.contribution_count
         if not (is_complete and store.catalog.irreproducible_digests.isdisjoint(struck_digests)):
             raise _IrreproducibleError
-        stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
+        is_kept = [header.body.slot.host_index in kept_hosts for header in reply.headers]
+        final_sum = await self._find_final_sum(reply, is_kept)
+        stripe_sum = final_sum or await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
         for digest in struck_digests:
             _, payload = parse_record(await store.read_struck(number, digest))
             await asyncio.to_thread(stripe_sum.add_payloads, [payload])
-        is_kept = [header.body.slot.host_index in kept_hosts for header in reply.headers]
+        if final_sum or not any(is_kept):
+            return stripe_sum
         if reply.commit:
             async for indexes, payloads in store.iterate_payloads(
                 stripe.extract_commit(reply.commit)
@@ -198,6 +202,20 @@ class AbandonedCommitRepairer:
                     stripe_sum.add_payloads, await store.rounds.read(number, part)
                 )
         return stripe_sum
+
+    async def _find_final_sum(self, reply: _RoundRecords, is_kept: list[bool]) -> StripeSum | None:
+        """Return the sum that has replaced the round's updates, if the commit summed them all."""
+        store = self._store
+        if not (reply.commit and any(is_kept) and store.stripe.settings.archive_sums):
+            return None
+        final = store.stripe.extract_commit(reply.commit)
+        if final.round_number > self._ledger.state.final_round:
+            return None
+        if all(is_kept):
+            return await store.backups.find_sum(final) or await find_sum(store, self._peers, final)
+        if await store.find_sum_index(final):  # No final update rests on such a commit.
+            raise _IrreproducibleError
+        return None
 
     async def _list_kept_hosts(self, commit: CommittedRound, reply: _RoundRecords) -> set[int]:
         """Return the hosts whose present contributions were accepted before `commit` was sealed."""

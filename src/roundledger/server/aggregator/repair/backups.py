@@ -98,7 +98,8 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
         return False
     try:
         # A peer restores a backup of updates itself, and then serves them.
-        if store.backups.uses_sum(commit) and await _copy_from_group(store, peers, commit):
+        is_sum = await store.backups.is_sum_sufficient(commit)
+        if is_sum and await _copy_from_group(store, peers, commit):
             return True
     except UnavailableError:
         if not store.remote_backups:
@@ -130,7 +131,7 @@ async def has_second_copy(store: StripeStore, commit: StripeCommit) -> bool:
 async def open_backup_content(store: StripeStore, index: FinalIndex) -> RangeReader:
     """Return a reader of the round's backup, which is computed from what `index` names."""
     commit, total_bytes = index.commit, index.count_content_bytes(store.stripe.payload_bytes)
-    if store.backups.uses_sum(commit) and index.location not in SUM_LOCATIONS:
+    if index.location not in SUM_LOCATIONS and await store.backups.is_sum_sufficient(commit):
         return _open_bytes(await asyncio.to_thread(encode_sum, await store.compute_sum(commit)))
 
     async def read_range(start: int, stop: int) -> ByteRange:
@@ -183,14 +184,15 @@ async def back_up_stored_sum(
     try:
         async with pacer.schedule_bulk_step(), store.history.lock_round(round_number):
             commit = (await store.history.read_index(round_number)).commit
-            if sums.holds(commit) and not await store.backups.has_backup(commit):
-                _allocate_backup(store, commit)
+            is_due = sums.holds(commit) and not await store.backups.has_backup(commit)
+            if is_due and await store.backups.is_sum_sufficient(commit):
                 data = await sums.read_encoded(commit)
                 # Release 0.3.0 stored the plain form, and members compare their backups' bytes.
                 if data and not is_compact(data, store.stripe.parameter_count):
                     stripe_sum = await asyncio.to_thread(verify_sum, store.stripe, commit, data)
                     data = bytes(await asyncio.to_thread(encode_sum, stripe_sum))
                 if data:
+                    store.space.allocate_bytes(len(data), SpaceUse.OPTIONAL)
                     await store.backups.write_backup(commit, _open_bytes(data))
     finally:
         _request_second_copy(store, peers, round_number)

@@ -228,7 +228,7 @@ class _Compaction:
 
     async def _read_backup(self, indexes: Sequence[int], payloads: dict[int, memoryview]) -> None:
         backups, size = self._store.backups, self._store.stripe.payload_bytes
-        for index in () if backups.uses_sum(self._commit) else indexes:
+        for index in () if await backups.holds_sum(self._commit) else indexes:
             if index not in payloads:
                 with suppress(StorageError):
                     part = await backups.read_range(self._commit, index * size, (index + 1) * size)

@@ -82,7 +82,8 @@ class EarlySumCopier:
         await self._pacer.wait_for_distribution()
         async with store.history.lock_round(number):
             index = await store.history.read_index(number)
-            if not (index.location in UPDATE_LOCATIONS and store.backups.uses_sum(index.commit)):
+            has_updates = index.location in UPDATE_LOCATIONS
+            if not (has_updates and await store.backups.is_sum_sufficient(index.commit)):
                 # Retention has nothing to decide, so the archiver need not wait.
                 store.catalog.finish_task(number, RoundTask.PRUNE)
                 return
@@ -100,7 +101,8 @@ class EarlySumCopier:
         """A backup was verified when it was written."""
         backups, commit = self._store.backups, index.commit
         with suppress(DamagedRecordError):
-            return (await backups.read_range(commit, 0, MAX_INTEGER)).data
+            if await backups.holds_sum(commit):
+                return (await backups.read_range(commit, 0, MAX_INTEGER)).data
         read_range = await open_backup_content(self._store, index)
         await backups.verify_content(commit, read_range)
         return (await read_range(0, MAX_INTEGER)).data

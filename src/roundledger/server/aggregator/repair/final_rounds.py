@@ -215,7 +215,8 @@ class FinalRoundRepairer:
         store.catalog.apply_event(round_number, RoundEvent.FILES_COMPLETED)
         if store.archive and index.location in LOCAL_LOCATIONS:
             store.catalog.apply_event(round_number, RoundEvent.UPLOAD_NEEDED)
-        has_sum = index.location in UPDATE_LOCATIONS and store.backups.uses_sum(index.commit)
+        is_worth_summing = store.stripe.is_sum_worth_storing(index.commit.update_count)
+        has_sum = index.location in UPDATE_LOCATIONS and is_worth_summing
         if has_sum and store.archive and store.stripe.settings.keep_backups:
             store.catalog.request_task(round_number, RoundTask.BACK_UP_SUM)
         is_old = retention_rounds and round_number <= store.catalog.listed_round - retention_rounds
@@ -339,8 +340,8 @@ class FinalRoundRepairer:
             if index and index.commit == commit and index.location in ARCHIVED_LOCATIONS:
                 return index
         # No member will archive such a round again, so no better index can appear.
-        is_lost = store.catalog.is_irreparable(number) and store.backups.uses_sum(commit)
-        return archived[0] if archived and is_lost else None
+        is_lost = archived and store.catalog.is_irreparable(number)
+        return archived[0] if is_lost and await store.backups.is_sum_sufficient(commit) else None
 
     async def _fetch_peer_indexes(self, commit: StripeCommit) -> list[FinalIndex]:
         peers, request = (

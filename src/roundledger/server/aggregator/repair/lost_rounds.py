@@ -148,7 +148,7 @@ class LostRoundRepairer:
             if store.archive:
                 with suppress(*RECOVERABLE_ERRORS):  # The round's next failure repeats this.
                     has_backup = await ensure_backup(store, self._peers, commit)
-                    if has_backup and is_archived and store.backups.uses_sum(commit):
+                    if has_backup and is_archived and await store.backups.holds_sum(commit):
                         store.catalog.apply_event(number, RoundEvent.SUM_VERIFIED)
 
     async def _recompute_round(self, number: int, failure: ItemFailure) -> None:

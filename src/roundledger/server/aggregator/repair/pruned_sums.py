@@ -88,6 +88,8 @@ async def copy_backup_sum(store: StripeStore, commit: StripeCommit) -> FinalInde
         ):
             raise VerificationError(f"the backup of round {commit.round_number} changed in memory")
 
+    if not await store.backups.holds_sum(commit):
+        return None
     with suppress(DamagedRecordError, VerificationError):
         if is_compact(data := await read_backup(), store.stripe.parameter_count):
             return await _write_encoded_sum(store, commit, data, verify_data)

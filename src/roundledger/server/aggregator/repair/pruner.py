@@ -74,7 +74,7 @@ class Pruner:
 
     async def _may_prune(self, commit: StripeCommit) -> bool:
         store, ledger, number = self._store, self._store.ledger, commit.round_number
-        if not store.backups.uses_sum(commit):
+        if not await store.backups.is_sum_sufficient(commit):
             return False
         # Unlike a summary, a certificate never counts a pass that a conviction has voided.
         request = CertificateRead(number, min_log_index=ledger.state.log_index)

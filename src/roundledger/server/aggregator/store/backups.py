@@ -1,17 +1,19 @@
 """The files from which archived rounds can be replayed without the archive.
 
 A backup holds a round's sum, or its updates if those are smaller or an abandoned commit needs them.
-Its first record names the commit, and the others have a fixed size.
+Its size tells which. Its first record names the commit, and the others have a fixed size.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from roundledger.protocol.api.reads import GET_ROUND, RoundRead, RoundReply
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.evictable_files import EvictableFiles
 from roundledger.server.aggregator.store.history_store import (
@@ -55,9 +57,41 @@ class BackupStore:
         self.evicted_count = 0
 
     def uses_sum(self, commit: StripeCommit) -> bool:
-        """Replay derives an abandoned commit from single updates of the final one."""
+        """Return whether every release and setting backs this round up as a sum."""
         has_abandoned_commit = bool(self._ledger.list_abandoned_commits(commit.round_number))
         return not has_abandoned_commit and self._stripe.is_sum_worth_storing(commit.update_count)
+
+    async def is_sum_sufficient(self, commit: StripeCommit) -> bool:
+        """Return whether a final round's sum may replace its updates.
+
+        Replay derives each abandoned commit on which a final update rests. The sum and the struck
+        updates give one that summed every final update.
+        """
+        stripe = self._stripe
+        # The updates must be larger than the sum, so that a backup's size tells them apart.
+        is_larger = stripe.is_sum_worth_storing(commit.update_count - 1)
+        is_allowed = stripe.settings.archive_sums and is_larger
+        if self.uses_sum(commit) or not is_allowed:
+            return self.uses_sum(commit)
+
+        def has_only_supersets(reply: RoundReply) -> bool:
+            return all(
+                retained.contribution_count - len(reply.headers)
+                == sum(i.accept_index < retained.seal_index < i.strike_index for i in reply.struck)
+                for retained in reply.retained_commits
+            )
+
+        log_index = self._ledger.state.log_index
+        request = RoundRead(RoundNumber(commit.round_number), min_log_index=log_index)
+        return await self._ledger.read_confirmed(GET_ROUND, request, has_only_supersets)
+
+    async def holds_sum(self, commit: StripeCommit) -> bool:
+        """Return whether the round has a backup, and that is not one of updates."""
+        with suppress(DamagedRecordError):
+            total_bytes = (await self.read_range(commit, 0, 0)).total_bytes
+            update_bytes = commit.update_count * self._stripe.payload_bytes
+            return self.uses_sum(commit) or total_bytes != update_bytes
+        return False
 
     def estimate_bytes(self, commit: StripeCommit) -> int:
         if self.uses_sum(commit):
@@ -89,7 +123,9 @@ class BackupStore:
             return (await read_range(start, stop)).data
 
         if not self.uses_sum(commit):
-            return await sum_verified_updates(self._stripe, commit, read_bytes)
+            size = commit.update_count * self._stripe.payload_bytes
+            if len(await read_bytes(max(0, size - 1), size + 1)) == min(1, size):
+                return await sum_verified_updates(self._stripe, commit, read_bytes)
         data = await read_bytes(0, MAX_INTEGER)
         return await asyncio.to_thread(verify_sum, self._stripe, commit, data)
 
