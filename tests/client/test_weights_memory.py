@@ -9,6 +9,7 @@ import pytest
 
 from roundledger.client import cached_stripe, weights_cache
 from roundledger.client.lineage import Version
+from roundledger.client.transfer_tasks import TransferTasks
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import hash_object
@@ -152,3 +153,11 @@ async def test_a_holder_that_hangs_delays_another_base_for_a_bounded_time(chain)
         async with reservations.reserve_base(b"other", TIMEOUT_MS):
             assert loop.time() - start_seconds == pytest.approx(TIMEOUT_MS / 1000)
     assert reservations.is_available(b"third")
+
+
+@run_simulated
+async def test_a_host_resumes_a_transfer_that_another_host_of_its_process_began():
+    first, second = TransferTasks(), TransferTasks()
+    task = first.create_task(asyncio.sleep(1))
+    await second.wait_for_task(task, TIMEOUT_MS)
+    assert task.done() and not task.cancelled()

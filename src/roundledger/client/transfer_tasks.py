@@ -14,8 +14,7 @@ class TransferTasks:
 
     def create_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
-        self._tasks[task] = None
-        task.add_done_callback(self._remove_task)
+        self._set_timer(task, None)
         return task
 
     def cancel_tasks(self) -> None:
@@ -39,7 +38,10 @@ class TransferTasks:
             task.result()
 
     def _set_timer(self, task: asyncio.Task[None], timer: asyncio.TimerHandle | None) -> None:
-        if previous := self._tasks[task]:
+        """Hosts that share a cache resume each other's tasks."""
+        if task not in self._tasks:
+            task.add_done_callback(self._remove_task)
+        elif previous := self._tasks[task]:
             previous.cancel()
         self._tasks[task] = timer
 
