@@ -168,3 +168,20 @@ async def test_a_short_disk_without_a_second_bucket_replaces_rounds_by_their_bac
         disk.capacity_bytes = disk.get_used_bytes() + 20_000
     await cluster.wait_until_archived()
     assert count_backups(cluster) == 3
+
+
+@run_simulated
+async def test_a_disk_that_stays_full_after_a_deletion_does_not_take_the_round_for_lost():
+    cluster = await finalize_fakes()
+    await cluster.wait_for_history()
+    fill_disks(cluster)
+    await asyncio.sleep(30)
+    assert not any(cluster.get_metric(index, "damaged_files_total") for index in cluster.indexes)
+    await cluster.check_updates(0, 1)
+    for disk in cluster.disks:
+        del disk.get_free_bytes
+    await asyncio.sleep(10)
+    cluster.restart_nodes()
+    await asyncio.sleep(1)
+    assert not any(map(cluster.count_local_rounds, cluster.indexes))
+    assert not any(cluster.get_metric(i, "incomplete_final_rounds") for i in cluster.indexes)

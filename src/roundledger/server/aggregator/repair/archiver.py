@@ -347,20 +347,29 @@ class Archiver:
     async def _delete_local_copy(self, copy: _RoundCopy) -> None:
         history, number = self._store.history, copy.index.commit.round_number
         index = await history.read_index(number)
-        if index != copy.index or copy.archived_index is None:
+        if copy.archived_index and copy.archived_index == history.unwritten_indexes.get(number):
+            await history.write_result(index, await history.read_result(number))
+        elif index != copy.index or copy.archived_index is None:
             return  # Repair or the pruner has replaced the content since the comparison.
+        else:
+            await self._replace_content(index, copy.archived_index)
+        await history.delete_other_copies(copy.archived_index)
+        self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
+
+    async def _replace_content(self, index: FinalIndex, archived_index: FinalIndex) -> None:
+        history, number = self._store.history, index.commit.round_number
         await store_parity(self._store, self._peers, index)
         if index.location in LOCAL_LOCATIONS:
             await store_backup(self._store, self._peers, index)
         if index.location is Location.SUM:
             await self._archive.delete_updates(index.commit)
-        if index != copy.archived_index:
+        if index != archived_index:
             result = await history.read_result(number)
             try:
-                await history.write_result(copy.archived_index, result)
+                await history.write_result(archived_index, result)
             except StorageError:
-                # The deletion frees bytes and an inode. After a crash, repair reads the archive.
-                await history.delete_other_copies(copy.archived_index)
-                await history.write_result(copy.archived_index, result)
-        await history.delete_other_copies(copy.archived_index)
-        self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
+                # The deletion frees bytes and an inode. If another writer takes those, the round
+                # must not count as lost. After a crash, repair reads the archive.
+                history.unwritten_indexes[number] = archived_index
+                await history.delete_other_copies(archived_index)
+                await history.write_result(archived_index, result)

@@ -111,6 +111,8 @@ class HistoryStore:
         self._file_checks: SingleFlight[Digest, tuple[bool, int]] = SingleFlight()
         self._check_results: LruCache[Digest, tuple[bool, int]] = LruCache(MAX_CACHED_CHECKS)
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        # By round number: an index that is true, but that a full disk has yet to take.
+        self.unwritten_indexes: dict[int, FinalIndex] = {}
 
     def lock_round(self, round_number: int) -> asyncio.Lock:
         """Return the lock to hold while a round's files are replaced."""
@@ -199,6 +201,7 @@ class HistoryStore:
                 segment.append([encode(index), encode(deltas), *result.struck.values()])
 
         await asyncio.to_thread(write_file)
+        self.unwritten_indexes.pop(index.commit.round_number, None)
 
     async def append_trailer(self, index: FinalIndex) -> None:
         """Mark a final update file. It is valid without this record, so that needs no sync."""
@@ -286,7 +289,7 @@ class HistoryStore:
         index = decode_stored(self._read_result(round_number, 0), FinalIndex)
         if index.commit.round_number != round_number:
             raise DamagedRecordError(f"the result file of round {round_number} is another round's")
-        return index
+        return self.unwritten_indexes.get(round_number, index)
 
     def _read_result(self, round_number: int, record_index: int) -> bytes:
         return self._read_result_records(round_number, record_index + 1)[-1]
