@@ -18,9 +18,9 @@ from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
+from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
-from roundledger.planning.thin_rounds import ThinRoundGuard
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.participation import Presence
@@ -78,7 +78,7 @@ class Planner:
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}
         self._substitutes = SubstitutePlanner(state)
-        self._thin_rounds = ThinRoundGuard(state, settings.min_round_share_percent)
+        self._low_participation = LowParticipationDelay(state, settings.min_round_share_percent)
         self._slow_storage = SlowStorageGuard(state, settings.report_timeout_ms)
         self._reconnect_end_ms = 0
         # None until a majority of each group has reported, and again after any outage.
@@ -219,7 +219,7 @@ class Planner:
             round_ = open_round.predict_acceptance(accepted)
             # During the grace period, a round seals only if it is complete.
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
-            if blocker := self._thin_rounds.find_seal_blocker(
+            if blocker := self._low_participation.find_seal_blocker(
                 round_, time_ms, self._count_live_hosts
             ) or self._slow_storage.find_seal_blocker(round_, self.clock.time_ms):
                 self.round_blocker = blocker

@@ -30,7 +30,7 @@ class _Extension:
     return_count: int = 0
 
 
-class ThinRoundGuard:
+class LowParticipationDelay:
     def __init__(self, state: LedgerState, min_share_percent: int) -> None:
         self._state = state
         self._min_share_percent = min_share_percent
@@ -48,7 +48,7 @@ class ThinRoundGuard:
         live_count = count_live_hosts()
         extension, end_ms = self._extension, time_ms + state.policy.round_ms
         if extension is None or extension.open_index != round_.open_index:
-            if not self._is_thin(filled_count, expected_count):
+            if not self._is_low(filled_count, expected_count):
                 return None
             extension = self._extension = _Extension(round_.open_index, end_ms, live_count)
         has_returned = live_count >= max(1, 2 * extension.live_count)
@@ -61,7 +61,7 @@ class ThinRoundGuard:
         elif (
             not extension.return_count
             and time_ms < round_.deadline_ms + MAX_STALE_PRESENCE_MS
-            and self._is_thin(filled_count, min(live_count, expected_count))
+            and self._is_low(filled_count, min(live_count, expected_count))
         ):
             # Most live hosts have neither delivered nor reconnected, so they may be cut off.
             extension.end_ms = end_ms
@@ -75,11 +75,11 @@ class ThinRoundGuard:
             f"contributions and {live_count} hosts are online; it waits one round length for more",
         )
 
-    def _is_thin(self, filled_count: int, expected_count: int) -> bool:
+    def _is_low(self, filled_count: int, expected_count: int) -> bool:
         return 100 * filled_count < self._min_share_percent * expected_count
 
     def _count_usual_contributions(self) -> int:
-        """Use all recent rounds, because the outage may have thinned the previous one too."""
+        """Use all recent rounds, because the outage may have reduced the previous one too."""
         state = self._state
         commits = [state.final_commit, *(round_.commit for round_ in state.rounds.values())]
         max_count = max((commit.contribution_count for commit in commits if commit), default=0)

@@ -3,7 +3,11 @@
 import pytest
 
 from roundledger.ledger.duties import list_struck_checks
-from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, MAX_STALE_PRESENCE_MS, ThinRoundGuard
+from roundledger.planning.low_participation import (
+    MAX_RETURN_COUNT,
+    MAX_STALE_PRESENCE_MS,
+    LowParticipationDelay,
+)
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.entries import RecordVariation, Seal
 from roundledger.protocol.orders import EndRun, Pardon, Revoke
@@ -88,7 +92,7 @@ def test_fleet_that_shrank_loses_one_round_length_once():
 def test_key_that_keeps_returning_delays_the_seal_for_a_bounded_time():
     script = create_leader().script
     script.accept_hosts([0])
-    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    guard, round_ = LowParticipationDelay(script.state, 40), script.state.open_round
     blockers = [
         guard.find_seal_blocker(
             round_, round_.deadline_ms + step * ROUND_MS // 4, lambda step=step: 1 + step % 2
@@ -131,12 +135,12 @@ def test_round_that_is_not_thin_or_can_gain_nothing_seals_at_its_deadline(cause)
         script.apply_order(EndRun())
     elif cause == "growth":
         script.enroll(HOST_COUNT)
-    assert not is_seal_delayed(ThinRoundGuard(script.state, 40), round_)
+    assert not is_seal_delayed(LowParticipationDelay(script.state, 40), round_)
 
 
 def test_wait_starts_at_the_first_update_and_ends_at_the_usual_count():
     script = create_leader().script
-    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    guard, round_ = LowParticipationDelay(script.state, 40), script.state.open_round
     script.enroll(HOST_COUNT)
     for delay_ms in (0, MAX_STALE_PRESENCE_MS):
         assert is_seal_delayed(guard, round_, delay_ms)
@@ -146,7 +150,7 @@ def test_wait_starts_at_the_first_update_and_ends_at_the_usual_count():
 
 def test_wait_ends_once_all_active_hosts_delivered_and_does_not_reach_the_next_round():
     script = create_leader().script
-    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    guard, round_ = LowParticipationDelay(script.state, 40), script.state.open_round
     assert is_seal_delayed(guard, round_)
     script.apply_order(Revoke((0,)))
     script.accept_hosts()
@@ -160,7 +164,7 @@ def test_wait_ends_once_all_active_hosts_delivered_and_does_not_reach_the_next_r
 def test_plans_during_an_outage_do_not_use_up_the_extensions():
     script = create_leader().script
     script.accept_hosts([0])
-    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    guard, round_ = LowParticipationDelay(script.state, 40), script.state.open_round
     for _ in range(MAX_RETURN_COUNT):
         assert is_seal_delayed(guard, round_, live_count=0)
     for delay_ms, live_count in ((0, 2), (1, 3), (2 * ROUND_MS, 4)):
