@@ -12,7 +12,6 @@ import time
 from pathlib import Path
 from random import Random
 
-import msgspec
 import uvloop
 
 from benchmarks.endurance import fetch_metric
@@ -89,7 +88,7 @@ class LedgerWriter:
         write_snapshot(self._disk, snapshots.SNAPSHOT_NAME, self.encode_snapshot())
 
     def encode_snapshot(self) -> bytes:
-        return msgspec.msgpack.encode(snapshots.build_stored_snapshot(self.snapshot))
+        return snapshots.encode_snapshot(self.snapshot)[0]
 
     def _send_reports(self, now_ms: int) -> None:
         state, draw, headers = self._state, self._random.randbytes, []

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.ledger.audits.duties import is_urgent
+from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.audits.passes import find_answered_audit
-from roundledger.protocol.audits import AuditPass
+from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.draws import DrawKind
 from roundledger.protocol.orders import Pardon
@@ -83,7 +83,8 @@ def test_late_pass_of_a_convicted_key_does_not_defer_the_audit():
     case = DuplicatedAudit()
     case.script.convict_participant(case.duplicate_index)
     case.script.pass_audit(case.audit, case.duplicate_index)
-    assert is_urgent(case.script.state, case.audit)
+    [[task]] = group_audit_tasks(case.script.state).values()
+    assert task.reason is AuditReason.SAMPLE
     case.script.reexecute_header(case.header)
     assert list(case.script.state.audits.disproved_passes) == [case.duplicate_index]
 

@@ -69,7 +69,8 @@ def test_pass_of_the_last_accepted_slot_covers_later_rounds_even_once_it_is_fina
     script = AuditScript(1, 1, sample_ppm=0, coverage=Coverage.LATEST)
     script.run_rounds(3)
     state, last_round = script.state, script.state.rounds[3]
-    script.get_contribution(1, 0).accept_index = state.log_index  # As for a refilled slot.
+    refilled, blocks = script.get_contribution(1, 0), state.table.header_blocks
+    blocks[state.log_index], refilled.accept_index = blocks[refilled.accept_index], state.log_index
     for round_number in (1, 2):
         script.pass_audit(script.get_audit(round_number, 0), 1000)
     assert is_covered(state, last_round) and not find_standing_blocker(state, last_round)

@@ -38,7 +38,7 @@ def test_views_of_a_final_round_keep_their_values_while_the_table_shrinks():
         script.run_rounds()
     assert (contribution.signed_header, contribution.audits.auditor_indexes) == expected
     assert round_.list_ordered_headers()[2] == expected[0]
-    assert len(script.state.table.headers) == 3
+    assert script.state.table.row_count == 3
 
 
 def test_size_of_the_state_does_not_grow_with_the_final_rounds():

@@ -34,7 +34,10 @@ def build_check(log_index, rejoin_nonce=0):
 
 
 def encode_snapshot(snapshot, **changes):
-    return msgspec.msgpack.encode(replace(snapshots.build_stored_snapshot(snapshot), **changes))
+    stored = msgspec.msgpack.decode(
+        snapshots.encode_snapshot(snapshot)[0], type=snapshots.StoredSnapshot
+    )
+    return msgspec.msgpack.encode(replace(stored, **changes))
 
 
 @simulate()

@@ -43,7 +43,7 @@ def test_seed_keeps_every_promise(seed):
         ("wrong_message", "^aggregator.*Report.stripes.stripe_index", 0),
         # An auditor challenged a damaged header. The first seed no longer has that schedule.
         ("wrong_cache", "", 34007195),
-        ("wrong_cache", "Replica.state.audits.table.headers", 49),
+        ("wrong_cache", "Replica.state.audits.table.header_blocks", 49),
     ],
 )
 def test_wrong_value_does_no_harm(feature_name, pattern, seed):

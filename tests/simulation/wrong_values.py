@@ -105,7 +105,14 @@ def _list_children(field):
 def _iterate_table_fields(field):
     """Yield each used cell. Its store changes the array in place, which views share."""
     holder, path, table, _ = field
-    for name in "first_id", "headers", "challenges", "participant_rows", "encoded_pool":
+    for name in (
+        "first_id",
+        "row_count",
+        "header_blocks",
+        "challenges",
+        "participant_rows",
+        "encoded_pool",
+    ):
         yield Field(holder, f"{path}.{name}", getattr(table, name), partial(setattr, table, name))
     for name, array in table.get_used_arrays()._asdict().items():
         for column_name in array.dtype.names or [""]:

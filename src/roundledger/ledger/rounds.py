@@ -70,12 +70,12 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
 
 def _add_rows(state: LedgerState, signed_headers: Sequence[SignedHeader]) -> None:
     table, headers = state.table, [item.body for item in signed_headers]
-    added = table.add_contributions(list(map(encode, signed_headers)))
+    added = table.add_contributions(state.log_index, list(map(encode, signed_headers)))
     added["round_number"] = read_column(headers, "slot.round_number")
     added["host"] = table.find_participants(map(attrgetter("slot.host_index"), headers))
     added["executor"] = table.find_participants(map(attrgetter("executor_index"), headers))
     added["header_digest"] = join_digests(hash_header(state.run_id, item) for item in headers)
-    added["accept_index"], added["location"] = state.log_index, Location.SLOT.value
+    added["location"] = Location.SLOT.value
 
 
 def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:

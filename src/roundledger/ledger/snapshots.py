@@ -5,23 +5,37 @@ from typing import Any
 
 from msgspec import Raw, Struct, inspect, structs
 
-from roundledger.ledger.state import LedgerState, encode_state
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.table.encoding import encode_with_table
 from roundledger.ledger.table.layout import describe_layout
 from roundledger.ledger.table.storage import EncodedTable
-from roundledger.protocol.digests import Digest, hash_bytes, hash_values
-from roundledger.protocol.encoding import encode
+from roundledger.protocol.digests import Digest, create_hasher, hash_values
+from roundledger.protocol.encoding import Buffer, encode
 
 # Raise this when a field of the state changes its meaning but keeps its name and type.
-STATE_REVISION = 1
+STATE_REVISION = 2
+
+
+def list_canonical_parts(state: LedgerState) -> list[Buffer]:
+    """Return the parts of `encode_canonical_state`, which share the memory of `state`."""
+    canonical = structs.replace(_sort_sets(state), manifest=Raw(encode(state.manifest)))
+    return encode_with_table(canonical, state.table)
 
 
 def encode_canonical_state(state: LedgerState) -> bytes:
     """Return bytes that depend only on the ledger, not on the snapshot that `state` came from."""
-    return encode_state(structs.replace(_sort_sets(state), manifest=Raw(encode(state.manifest))))
+    return b"".join(list_canonical_parts(state))
 
 
-def hash_encoded_state(data: bytes) -> Digest:
-    return hash_bytes("state", data)
+def hash_encoded_state(*parts: Buffer) -> Digest:
+    hasher = create_hasher("state")
+    for part in parts:
+        hasher.update(part)
+    return hasher.digest()
+
+
+def hash_state(state: LedgerState) -> Digest:
+    return hash_encoded_state(*list_canonical_parts(state))
 
 
 @cache

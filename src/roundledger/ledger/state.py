@@ -5,18 +5,15 @@ It holds the non-final rounds only, so its size does not depend on the length of
 """
 
 from bisect import bisect_right
-from functools import partial
 from itertools import takewhile
-from operator import index
-from typing import Any
 
-import msgspec
 from msgspec import Struct, field
 
 from roundledger.ledger.audits.state import AuditState, create_audit_state
 from roundledger.ledger.related_runs.state import RelatedRuns, create_related_runs
 from roundledger.ledger.round_state import Base, Round
-from roundledger.ledger.table.storage import EncodedTable, RoundRows, Table
+from roundledger.ledger.table.encoding import decode_with_table, encode_with_table
+from roundledger.ledger.table.storage import Table
 from roundledger.ledger.table.views import Audit, Contribution, ParticipantAudits
 from roundledger.protocol.amendments import Amendments, Training
 from roundledger.protocol.api.reads import Phase
@@ -26,7 +23,7 @@ from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.enrollment import InviteId
-from roundledger.protocol.errors import DecodingError, RoundledgerError
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import (
     Advisory,
@@ -323,40 +320,9 @@ def create_state(run: Run) -> LedgerState:
     )
 
 
-def _encode_view(value: object) -> object:
-    match value:
-        case ParticipantAudits():
-            return value.row
-        case Contribution():
-            return value.round_number, value.contribution_id
-        case RoundRows():
-            return value.round_number
-        case Table():
-            return value.export_contents()
-    raise NotImplementedError(f"the state cannot hold a {type(value).__name__}")
-
-
-def _decode_view(table: Table, view_type: type, value: Any) -> object:
-    if view_type is ParticipantAudits:
-        return ParticipantAudits(table, index(value))
-    if view_type is Contribution:
-        round_number, contribution_id = msgspec.convert(value, tuple[RoundNumber, ContributionId])
-        return Contribution(table.get_round_rows(round_number), contribution_id)
-    if view_type is RoundRows:
-        return table.get_round_rows(RoundNumber(index(value)))
-    table.import_contents(msgspec.convert(value, EncodedTable))
-    return table
-
-
 def encode_state(state: LedgerState) -> bytes:
-    # The canonical encoder sorts keys, but the insertion order of dictionaries is state.
-    return msgspec.msgpack.encode(state, enc_hook=_encode_view)
+    return b"".join(encode_with_table(state, state.table))
 
 
 def decode_state(data: Buffer) -> LedgerState:
-    try:
-        return msgspec.msgpack.decode(
-            data, type=LedgerState, dec_hook=partial(_decode_view, Table())
-        )
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise DecodingError(f"malformed LedgerState: {error}") from error
+    return decode_with_table(data, LedgerState)

@@ -3,17 +3,22 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
+import numpy as np
+
 from roundledger.ledger.audits import eligibility
 from roundledger.ledger.audits.final_audits import iterate_referee_targets
 from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import MISSING, ReasonCode, Status
-from roundledger.ledger.table.storage import read_column
+from roundledger.ledger.table.layout import MISSING, KindCode, Location, ReasonCode, RowSet, Status
+from roundledger.ledger.table.storage import Table, read_column
+from roundledger.ledger.table.views import REASONS
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.draws import DrawAudits, DrawKind, Recheck
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.draws import DrawAudits, Recheck
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import AssignAudits, Command, RecordPasses, RevealBeacon, Tick
 from roundledger.protocol.final_audits import FinalAuditTarget
 from roundledger.protocol.identifiers import (
@@ -27,17 +32,10 @@ DEFERRED_ROUND_COUNT = 3
 # From this age on, finality waits for it, so it precedes the first audits of later rounds.
 OVERDUE_ROUND_COUNT = 5
 _UNCOUNTED_REASONS = {
-    DrawKind.DUPLICATE: AuditReason.DUPLICATE,
-    DrawKind.SPARE: AuditReason.BEST_EFFORT,
+    KindCode.DUPLICATE.value: AuditReason.DUPLICATE,
+    KindCode.SPARE.value: AuditReason.BEST_EFFORT,
 }
-
-
-def is_urgent(state: LedgerState, audit: Audit) -> bool:
-    """Return whether hosts may train on the contribution without anybody having re-executed it."""
-    return (
-        audit.reason.is_first_audit
-        and not state.get_audited_contribution(audit).audits.uncounted_indexes
-    )
+_ASSIGNED, _UNCOUNTED = Status.ASSIGNED.value, Status.UNCOUNTED.value
 
 
 def rank_repeat(state: LedgerState, round_number: int) -> float:
@@ -46,19 +44,30 @@ def rank_repeat(state: LedgerState, round_number: int) -> float:
     return round_number if is_overdue else round_number + DEFERRED_ROUND_COUNT + 0.5
 
 
+def _find_task_reason(table: Table, row: int, auditor: int | None) -> AuditReason:
+    """A first audit is less urgent once a duplicate's auditor has re-executed the contribution."""
+    columns, assignments, kind, is_answered = table.columns, table.assignment_columns, 0, False
+    statuses = assignments["status"]
+    for position in range(columns["start"][row], columns["stop"][row]):
+        is_answered |= statuses[position] == _UNCOUNTED
+        if statuses[position] == _ASSIGNED and assignments["auditor"][position] == auditor:
+            kind = assignments["kind"][position]
+    reason = REASONS[int(columns["audit_reason"][row])]
+    if kind and is_answered and reason.is_first_audit:
+        return AuditReason.BEST_EFFORT if kind in _UNCOUNTED_REASONS else AuditReason.REPEAT
+    return _UNCOUNTED_REASONS.get(kind, reason)
+
+
 def _build_tasks(
-    state: LedgerState, audits: Iterable[Audit], auditor_index: ParticipantIndex | None = None
+    state: LedgerState, ids: Iterable[ContributionId], auditor_index: ParticipantIndex | None = None
 ) -> tuple[AuditTask, ...]:
-    def build_task(audit: Audit) -> AuditTask:
-        reason, signed_header = audit.reason, audit.signed_header
-        if auditor_index is not None and (kind := audit.find_kind(auditor_index)):
-            if reason.is_first_audit and not is_urgent(state, audit):
-                is_counted = kind not in _UNCOUNTED_REASONS
-                reason = AuditReason.REPEAT if is_counted else AuditReason.BEST_EFFORT
-            else:
-                reason = _UNCOUNTED_REASONS.get(kind, reason)
-        stripe_weights = state.get_stripe_weights(signed_header.body)
-        return AuditTask(audit.contribution_id, reason, signed_header, stripe_weights)
+    table = state.table
+    auditor = None if auditor_index is None else table.participant_rows.get(auditor_index)
+
+    def build_task(key: ContributionId) -> AuditTask:
+        header = decode(table.get_encoded_header(row := key - table.first_id), SignedHeader)
+        reason = _find_task_reason(table, row, auditor)
+        return AuditTask(key, reason, header, state.get_stripe_weights(header.body))
 
     def get_priority(task: AuditTask) -> tuple[int, float]:
         reason, round_number = task.reason, task.header.body.slot.round_number
@@ -70,7 +79,8 @@ def _build_tasks(
             return AUDIT_PRIORITIES[AuditReason.SAMPLE], rank_repeat(state, round_number)
         return AUDIT_PRIORITIES[reason], round_number
 
-    return tuple(sorted(map(build_task, audits), key=get_priority))
+    tasks = tuple(map(build_task, ids))
+    return tuple(sorted(tasks, key=get_priority)) if len(tasks) > 1 else tasks
 
 
 def _build_final_task(item: FinalAuditTarget | Recheck) -> AuditTask:
@@ -100,7 +110,7 @@ def list_audit_tasks(
     """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
     tasks: tuple[AuditTask, ...] = ()
     if ids := queues.get(auditor_index):
-        tasks = _build_tasks(state, map(state.audits.get_audit, ids), auditor_index)
+        tasks = _build_tasks(state, ids, auditor_index)
     for audit in state.audits.final_audits.values():
         if audit.auditor_index == auditor_index:
             tasks += (_build_final_task(audit.target),)
@@ -116,7 +126,6 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
 
 def list_tasked_auditors(state: LedgerState, command: Command) -> list[ParticipantIndex]:
     """Return the keys whose tasks or probation `command` has just changed."""
-    audits = state.audits.iterate_audits()
     match command:
         case DrawAudits():
             return [index for draw in command.draws for index in draw.auditor_indexes]
@@ -136,9 +145,17 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
             return [target.participant_index]
         case AssignAudits():
             deadline_ms = state.time_ms + state.policy.audit_timeout_ms
-            return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
+            return [
+                audit.assignees[-1]
+                for audit in state.audits.iterate_audits()
+                if audit.deadline_ms == deadline_ms
+            ]
         case Tick() if not state.rules.draws_at_acceptance:
-            overdue = (audit for audit in audits if state.time_ms >= audit.deadline_ms)
+            overdue = (
+                audit
+                for audit in state.audits.iterate_audits()
+                if state.time_ms >= audit.deadline_ms
+            )
             return [index for audit in overdue for index in audit.assignees[:-1]]
         case _:
             return []
@@ -148,11 +165,35 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
     """Return the referee's tasks in order of priority. Those of final rounds are best-effort."""
     audits = state.audits
     if not state.rules.draws_at_acceptance:
-        return _build_tasks(state, assignment.list_referee_audits(state))
+        return _build_tasks(
+            state, (i.contribution_id for i in assignment.list_referee_audits(state))
+        )
     ids = state.table.list_ids(eligibility.list_referee_rows(state))
-    tasks = _build_tasks(state, map(audits.get_audit, ids))
+    tasks = _build_tasks(state, ids)
     return (
         tasks
         + tuple(map(_build_final_task, audits.rechecks))
         + tuple(map(_build_final_task, iterate_referee_targets(state)))
+    )
+
+
+def list_reassigned_audits(state: LedgerState, min_count: int) -> list[Audit]:
+    """Return the required audits with `min_count` timeouts or version 1 assignees, oldest first."""
+    table = state.table
+    rows = table.list_members(RowSet.PENDING)
+    rows = rows[table.arrays.orders[RowSet.REQUIRED.value, rows] != 0]
+    status = Status.ASSIGNED if state.rules.draws_at_acceptance else Status.OFFERED
+    offsets, assignments = table.list_assignments(rows, status)
+    offsets = offsets[assignments["is_expired"] | (status is Status.OFFERED)]
+    rows = rows[np.bincount(offsets, minlength=len(rows)) >= min_count]
+    return list(map(state.audits.get_audit, table.list_ids(rows)))
+
+
+def find_latest_passes(state: LedgerState) -> dict[ParticipantIndex, ContributionId]:
+    """Return the highest id of a filled slot that each auditor has passed."""
+    table = state.table
+    rows = np.flatnonzero(table.contributions["location"] == Location.SLOT.value)
+    offsets, passes = table.list_assignments(rows, Status.COUNTED)
+    return dict(
+        zip(table.list_indexes(passes["auditor"]), table.list_ids(rows[offsets]), strict=True)
     )

@@ -20,6 +20,8 @@ from roundledger.protocol.progress import get_local_steps
 
 def _list_keys(table: Table, rows: Integers, status: Status) -> list[tuple[ParticipantIndex, ...]]:
     offsets, assignments = table.list_assignments(rows, status)
+    if not len(offsets):
+        return [()] * len(rows)
     indexes = tuple(table.list_indexes(assignments["auditor"]))
     bounds = offsets.searchsorted(np.arange(len(rows) + 1)).tolist()
     return [indexes[start:stop] for start, stop in pairwise(bounds)]

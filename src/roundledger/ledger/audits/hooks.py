@@ -102,7 +102,7 @@ def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundA
 def record_acceptances(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
     """Call after `headers` have filled their slots, and have become the table's last rows."""
     table = state.table
-    rows = np.arange(len(table.headers) - len(headers), len(table.headers))
+    rows = np.arange(table.row_count - len(headers), table.row_count)
     added = table.contributions[rows[0] :]
     added["phase"], added["block_audit_id"] = AuditPhase.UNSELECTED.value, MISSING
     added["audit_reason"] = ReasonCode.BEST_EFFORT.value

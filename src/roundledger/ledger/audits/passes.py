@@ -19,6 +19,7 @@ from roundledger.ledger.table.compilation import kernel, rule
 from roundledger.ledger.table.layout import (
     MISSING,
     Arrays,
+    AuditPhase,
     FindingCode,
     IntegerRows,
     Integers,
@@ -67,14 +68,14 @@ class AnsweredAudit(NamedTuple):
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> AnsweredAudit | None:
     """Return the pending, withdrawn or final audit that `audit_pass` answers."""
     table = state.table
-    if 0 <= (row := audit_pass.contribution_id - table.first_id) < len(table.headers):
+    if 0 <= (row := audit_pass.contribution_id - table.first_id) < table.row_count:
         auditor = table.participant_rows.get(audit_pass.auditor_index, MISSING)
         digest = np.frombuffer(bytearray(audit_pass.header_digest), np.int64)
         position = _find_answered_assignment(
             table.arrays, row, auditor, digest, state.rules.keeps_liable_passes
         )
         if position != MISSING:
-            return AnsweredAudit(decode(table.headers[row], SignedHeader))
+            return AnsweredAudit(decode(table.get_encoded_header(row), SignedHeader))
     final_audit = find_final_audit(state, audit_pass)
     return AnsweredAudit(final_audit.target.header) if final_audit else None
 
@@ -171,10 +172,28 @@ def _void_status(table: Arrays, row: int, status: Status) -> int:
     return voided_count
 
 
+@rule
+def _is_settled(table: Arrays, row: int) -> bool:
+    """Return whether no conviction or pardon so far can change the contribution's audit."""
+    contribution, participants = table.contributions[row], table.participants
+    for item in table.assignments[contribution.start : contribution.stop]:
+        if item.status == Status.CHALLENGED or participants[item.auditor].is_convicted:
+            return False
+    return bool(
+        (contribution.phase == AuditPhase.STANDING or contribution.phase == AuditPhase.UNSELECTED)
+        and not (contribution.is_disputed or participants[contribution.executor].is_convicted)
+        # In version 1, a seal can change the policy from which a phase follows.
+        and table.totals[0].draws_at_acceptance
+    )
+
+
 @kernel
 def void_convicted_passes(table: Arrays, rows: Integers, time_ms: int) -> None:
     """Also refresh each audit, and add the coverage of the passes that remain."""
     for row in rows:
+        if _is_settled(table, row):
+            extend_coverage(table, row, False)
+            continue
         contribution = table.contributions[row]
         voided_count = _void_status(table, row, Status.COUNTED)
         if voided_count:

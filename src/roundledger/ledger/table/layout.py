@@ -141,6 +141,9 @@ CONTRIBUTION = _define_record(
     executor="i4",
     header_digest=_DIGEST,
     accept_index="i8",
+    # Its signed header is this part of `Table.header_blocks[accept_index]`.
+    header_start="i4",
+    header_stop="i4",
     # The log index at which a conviction or a variation took it out of its slot, or 0.
     strike_index="i8",
     location="i1",

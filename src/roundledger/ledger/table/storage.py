@@ -27,8 +27,8 @@ from roundledger.ledger.table.layout import (
 )
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.encoding import decode
-from roundledger.protocol.identifiers import ContributionId, ParticipantIndex, RoundNumber
+from roundledger.protocol.encoding import MAX_INTEGER, decode
+from roundledger.protocol.identifiers import ContributionId, LogIndex, ParticipantIndex, RoundNumber
 
 # While a segment grows to n elements, its moves use at most this many times n.
 _GROWTH_FACTOR = 4
@@ -36,21 +36,12 @@ _MESSAGEPACK_ARRAY_32 = b"\xdd"
 
 
 class EncodedTable(Struct):
-    """The used part of each array is its little-endian memory."""
+    """What `Table.list_buffers` lacks."""
 
     first_id: ContributionId
-    headers: list[bytes]
+    accept_indexes: list[LogIndex]
     challenges: dict[ContributionId, tuple[Challenge, ...]]
     participant_rows: dict[ParticipantIndex, int]
-    contributions: bytes
-    # The offsets of the nonzero elements of `Arrays.orders`, and those elements.
-    order_offsets: bytes
-    orders: bytes
-    assignments: bytes
-    participants: bytes
-    queues: bytes
-    rounds: bytes
-    totals: bytes
 
 
 class RoundRows:
@@ -128,10 +119,11 @@ class Table:
         "columns",
         "encoded_pool",
         "first_id",
-        "headers",
+        "header_blocks",
         "participant_columns",
         "participant_rows",
         "round_columns",
+        "row_count",
         "totals",
     )
 
@@ -139,8 +131,9 @@ class Table:
 
     def __init__(self) -> None:
         self.first_id = ContributionId(0)
-        # By row: the canonical encoding of the signed header.
-        self.headers: list[bytes] = []
+        self.row_count = 0
+        # By the log index of their acceptance: the canonical encodings of the signed headers.
+        self.header_blocks: dict[LogIndex, bytes] = {}
         # See `Contribution.unconfirmed_challenges`.
         self.challenges: dict[ContributionId, tuple[Challenge, ...]] = {}
         self.participant_rows: dict[ParticipantIndex, int] = {}
@@ -150,11 +143,14 @@ class Table:
         self._set_arrays(create_arrays())
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Table) and other.export_contents() == self.export_contents()
+        return isinstance(other, Table) and (other.describe(), other.list_buffers()) == (
+            self.describe(),
+            self.list_buffers(),
+        )
 
     @property
     def contributions(self) -> Records:
-        return self.arrays.contributions[: len(self.headers)]
+        return self.arrays.contributions[: self.row_count]
 
     @property
     def participants(self) -> Records:
@@ -172,7 +168,7 @@ class Table:
     def find_rows(self, ids: Integers) -> Integers:
         """Return `MISSING` for each id that the table does not hold."""
         rows = ids - self.first_id
-        rows[(rows < 0) | (rows >= len(self.headers))] = MISSING
+        rows[(rows < 0) | (rows >= self.row_count)] = MISSING
         return rows
 
     def list_ids(self, rows: Integers) -> list[ContributionId]:
@@ -191,7 +187,7 @@ class Table:
 
     def list_accepted_rows(self, log_index: int, max_count: int) -> Integers:
         """Return the rows that the latest entry, which had `max_count` headers, has added."""
-        start = max(0, len(self.headers) - max_count)
+        start = max(0, self.row_count - max_count)
         return start + np.flatnonzero(self.contributions["accept_index"][start:] == log_index)
 
     def list_indexes(self, participants: Records) -> list[ParticipantIndex]:
@@ -203,9 +199,7 @@ class Table:
 
     def list_members(self, row_set: RowSet, round_number: int | None = None) -> Integers:
         """Return rows, in order of insertion."""
-        orders = self.arrays.orders[
-            row_set, : len(self.headers) * bool(self.count_members(row_set))
-        ]
+        orders = self.arrays.orders[row_set, : self.row_count * bool(self.count_members(row_set))]
         rows = orders.astype(bool).nonzero()[0]
         if round_number is not None:
             rows = rows[self.arrays.contributions["round_number"][rows] == round_number]
@@ -217,10 +211,17 @@ class Table:
         is_selected = self.arrays.assignments["status"][positions] == status.value
         return offsets[is_selected], self.arrays.assignments.take(positions[is_selected])
 
+    def get_encoded_header(self, row: int) -> bytes:
+        columns = self.columns
+        block = self.header_blocks[columns["accept_index"][row]]
+        return block[columns["header_start"][row] : columns["header_stop"][row]]
+
     def decode_headers(self, rows: Integers, item_type: Any = SignedHeader) -> list[Any]:
+        names = "accept_index", "header_start", "header_stop"
+        ranges = zip(*(self.contributions[name][rows].tolist() for name in names), strict=True)
+        parts = [self.header_blocks[index][start:stop] for index, start, stop in ranges]
         prefix = _MESSAGEPACK_ARRAY_32 + len(rows).to_bytes(4)
-        data = b"".join([prefix, *map(self.headers.__getitem__, rows.tolist())])
-        return decode(data, list[item_type])
+        return decode(b"".join([prefix, *parts]), list[item_type])
 
     def add_participant(self, index: ParticipantIndex) -> int:
         row = self.participant_rows[index] = len(self.participant_rows)
@@ -235,12 +236,16 @@ class Table:
         self.arrays, self.round_columns = self.arrays._replace(rounds=rounds), Columns(rounds)
         return self.get_round_rows(round_number)
 
-    def add_contributions(self, encoded_headers: Sequence[bytes]) -> Records:
-        """Return the new rows, which are zero."""
-        count = len(self.headers)
-        self._reserve_rows(count, count + len(encoded_headers), "contributions", "orders")
-        self.headers += encoded_headers
-        return self.contributions[count:]
+    def add_contributions(self, log_index: LogIndex, encoded_headers: Sequence[bytes]) -> Records:
+        """Return the new rows. Call it once for an entry."""
+        count, lengths = self.row_count, np.fromiter(map(len, encoded_headers), np.int64)
+        self._reserve_rows(count, count + len(lengths), "contributions", "orders")
+        self.row_count += len(lengths)
+        self.header_blocks[log_index] = b"".join(encoded_headers)
+        added, stops = self.contributions[count:], lengths.cumsum()
+        added["accept_index"], added["header_stop"] = log_index, stops
+        added["header_start"] = stops - lengths
+        return added
 
     def reserve_assignments(self, count: int) -> None:
         """Make room for `count` more assignments and queue entries, even if all segments move."""
@@ -254,83 +259,76 @@ class Table:
         """Drop the oldest round, none of whose rows is in a set. Its views stay readable."""
         self._round_rows.pop(round_number).table = copy(self)
         arrays, is_final = self.arrays, self.contributions["round_number"] <= round_number
-        # The rows of a recomputed slot can follow those of later rounds.
         start = len(is_final) if is_final.all() else int(is_final.argmin())
-        count, length = len(is_final) - start, len(arrays.contributions)
-        contributions = _resize_array(arrays.contributions[start:], count, length)
-        remaining = is_final[start:].nonzero()[0]
-        contributions["location"][remaining] = Location.NONE
-        participants = _resize_array(
-            arrays.participants, len(self.participant_rows), len(arrays.participants)
-        )
+        contributions, count = arrays.contributions[start:], self.row_count - start
+        # The rows of recomputed slots can follow those of later rounds, and then stay for longer.
+        if len(remaining := is_final[start:].nonzero()[0]):
+            contributions = _resize_array(contributions, count, len(contributions))
+            contributions["location"][remaining] = Location.NONE
         assignments = _compact_segments(contributions[:count], arrays.assignments)
-        queues = _compact_segments(participants[: len(self.participant_rows)], arrays.queues)
-        totals = arrays.totals.copy()
+        queues, totals = _compact_segments(self.participants, arrays.queues), arrays.totals.copy()
         totals["assignment_count"], totals["queue_length"] = len(assignments), len(queues)
+        orders = np.zeros((len(RowSet), len(contributions)), np.int64)
+        for row_set in RowSet:
+            rows = self.list_members(row_set)
+            orders[row_set, rows - start] = arrays.orders[row_set, rows]
+        first_index = contributions["accept_index"][0] if count else MAX_INTEGER
+        self.header_blocks = {i: item for i, item in self.header_blocks.items() if i >= first_index}
         self.challenges = {
-            key: value
-            for key, value in self.challenges.items()
-            if not is_final[key - self.first_id]
+            key: item for key, item in self.challenges.items() if not is_final[key - self.first_id]
         }
-        self.first_id, self.headers = ContributionId(self.first_id + start), self.headers[start:]
-        orders = _resize_array(arrays.orders[:, start:], count, length)
-        rounds = arrays.rounds[1:].copy()
-        self._set_arrays(
-            Arrays(contributions, orders, assignments, participants, queues - start, rounds, totals)
-        )
+        self.first_id, self.row_count = ContributionId(self.first_id + start), count
+        others = arrays.participants, queues - start, arrays.rounds[1:].copy(), totals
+        self._set_arrays(Arrays(contributions, orders, assignments, *others))
 
     def get_used_arrays(self) -> Arrays:
         arrays = self.arrays
         return arrays._replace(
             contributions=self.contributions,
-            orders=arrays.orders[:, : len(self.headers)],
+            orders=arrays.orders[:, : self.row_count],
             assignments=arrays.assignments[: self.totals["assignment_count"][0]],
             participants=self.participants,
             queues=arrays.queues[: self.totals["queue_length"][0]],
         )
 
-    def export_contents(self) -> EncodedTable:
-        """The result shares the table's memory."""
+    def describe(self) -> EncodedTable:
+        indexes = list(self.header_blocks)
+        return EncodedTable(self.first_id, indexes, self.challenges, self.participant_rows)
+
+    def list_buffers(self) -> list[memoryview]:
+        """Return the used part of each array and the header blocks, without copying them.
+
+        The orders are sparse, so they are the offsets of the nonzero ones and their values.
+        """
         contributions, orders, *others = self.get_used_arrays()
         offsets = orders.astype(bool).ravel().nonzero()[0]
-        used = (
-            contributions,
-            offsets,
-            orders[np.divmod(offsets, max(1, len(self.headers)))],
-            *others,
-        )
-        buffers: list[Any] = [array.view(np.uint8).data for array in used]
-        return EncodedTable(
-            self.first_id, self.headers, self.challenges, self.participant_rows, *buffers
-        )
+        used = contributions, offsets, orders[np.divmod(offsets, max(1, self.row_count))], *others
+        blocks = self.header_blocks.values()
+        return [
+            *(item.view(np.uint8).data for item in used),
+            *(memoryview(item) for item in blocks),
+        ]
 
-    def import_contents(self, encoded: EncodedTable) -> None:
+    def load_contents(self, encoded: EncodedTable, buffers: Sequence[memoryview]) -> None:
         """Raise `ValueError` if the lengths contradict each other."""
-
-        def load_array(data: bytes, dtype: Any = np.int64) -> Records:
-            return np.asarray(np.frombuffer(data, np.uint8).copy().view(dtype))
-
-        orders = np.zeros((len(RowSet), len(encoded.headers)), np.int64)
-        offsets = load_array(encoded.order_offsets)
-        if ((offsets < 0) | (offsets >= orders.size)).any():
-            raise ValueError(f"order_offsets exceed the {orders.size} orders")
-        orders.ravel()[offsets] = load_array(encoded.orders)
-        arrays = Arrays(
-            load_array(encoded.contributions, CONTRIBUTION),
-            orders,
-            load_array(encoded.assignments, ASSIGNMENT),
-            load_array(encoded.participants, PARTICIPANT),
-            load_array(encoded.queues),
-            load_array(encoded.rounds, ROUND),
-            load_array(encoded.totals, TOTALS),
+        dtypes: Any = CONTRIBUTION, "i8", "i8", ASSIGNMENT, PARTICIPANT, "i8", ROUND, TOTALS
+        contributions, offsets, values, *others = (
+            np.frombuffer(data, np.uint8).copy().view(dtype)
+            for data, dtype in zip(buffers[: len(dtypes)], dtypes, strict=True)
         )
+        orders = np.zeros((len(RowSet), len(contributions)), np.int64)
+        if ((offsets < 0) | (offsets >= orders.size)).any():
+            raise ValueError(f"an offset exceeds the {orders.size} orders")
+        orders.ravel()[offsets] = values
+        arrays = Arrays(contributions, orders, *others)
         [totals] = arrays.totals
-        expected = len(encoded.headers), len(encoded.participant_rows)
-        expected_lengths = *expected, totals["assignment_count"], totals["queue_length"]
-        actual = arrays.contributions, arrays.participants, arrays.assignments, arrays.queues
-        if (lengths := tuple(map(len, actual))) != expected_lengths:
-            raise ValueError(f"the table's arrays have lengths {lengths}, not {expected_lengths}")
-        self.first_id, self.headers = encoded.first_id, encoded.headers
+        expected = len(encoded.participant_rows), totals["assignment_count"], totals["queue_length"]
+        lengths = len(arrays.participants), len(arrays.assignments), len(arrays.queues)
+        if lengths != expected:
+            raise ValueError(f"the table's arrays have lengths {lengths}, not {expected}")
+        blocks = map(bytes, buffers[len(dtypes) :])
+        self.header_blocks = dict(zip(encoded.accept_indexes, blocks, strict=True))
+        self.first_id, self.row_count = encoded.first_id, len(contributions)
         self.challenges, self.participant_rows = encoded.challenges, encoded.participant_rows
         self._set_arrays(arrays)
 

@@ -162,11 +162,11 @@ class _ContributionRow:
     @property
     def signed_header(self) -> SignedHeader:
         table = self.rows.table
-        return decode(table.headers[self.contribution_id - table.first_id], SignedHeader)
+        return decode(table.get_encoded_header(self.contribution_id - table.first_id), SignedHeader)
 
     def has_header(self, header: Header) -> bool:
         """The encoding of a signed header is one byte, the header and the signature."""
-        return self.rows.table.headers[self.row].startswith(encode(header), 1)
+        return self.rows.table.get_encoded_header(self.row).startswith(encode(header), 1)
 
     def _get_index(self, name: str) -> ParticipantIndex:
         columns, row = self.locate_row()
@@ -377,7 +377,7 @@ class AuditSet(Mapping[ContributionId, Audit]):
     def __contains__(self, key: Any) -> bool:
         table = self._table
         row = key - table.first_id
-        return 0 <= row < len(table.headers) and table.arrays.orders.item(self._row_set, row) != 0
+        return 0 <= row < table.row_count and table.arrays.orders.item(self._row_set, row) != 0
 
     def __getitem__(self, key: ContributionId) -> Audit:
         if key not in self:

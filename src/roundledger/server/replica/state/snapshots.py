@@ -6,10 +6,14 @@ from typing import Literal
 
 import msgspec
 
-from roundledger.ledger.snapshots import compute_layout_digest, encode_canonical_state
+from roundledger.ledger.snapshots import (
+    compute_layout_digest,
+    hash_encoded_state,
+    list_canonical_parts,
+)
 from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import decode
+from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.identifiers import (
@@ -21,6 +25,7 @@ from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.snapshot import read_snapshot
 
 SNAPSHOT_NAME = "state.snapshot"
+_MESSAGEPACK_BIN_32 = b"\xc6"
 
 logger = logging.getLogger(__name__)
 
@@ -51,9 +56,10 @@ class _AnyVersion(msgspec.Struct):
 
 class StoredSnapshot(_AnyVersion):
     layout_digest: Digest
-    encoded_state: bytes
     unaudited_counts: dict[ParticipantIndex, int]
     history_digest: Digest
+    # It is last for `encode_snapshot`.
+    encoded_state: bytes
 
 
 def create_snapshot(run: Run) -> Snapshot:
@@ -61,16 +67,19 @@ def create_snapshot(run: Run) -> Snapshot:
     return Snapshot(state, {}, run.run_id, state.link)
 
 
-def build_stored_snapshot(snapshot: Snapshot) -> StoredSnapshot:
-    state = snapshot.state
-    return StoredSnapshot(
-        2,
-        _Position(state.run_id, state.log_index, state.chain_digest),
-        compute_layout_digest(),
-        encode_canonical_state(state),
-        snapshot.unaudited_counts,
-        snapshot.history_digest,
+def encode_snapshot(snapshot: Snapshot) -> tuple[bytes, Digest]:
+    """Return a `StoredSnapshot` and the digest of its state, which is copied only once."""
+    state, counts = snapshot.state, snapshot.unaudited_counts
+    position = _Position(state.run_id, state.log_index, state.chain_digest)
+    stored = StoredSnapshot(
+        2, position, compute_layout_digest(), counts, snapshot.history_digest, b""
     )
+    # The canonical encoder has no integer keys.
+    start = msgspec.msgpack.encode(stored).removesuffix(encode(b""))
+    parts = list_canonical_parts(state)
+    byte_count = sum(map(len, parts))
+    payload = b"".join([start, _MESSAGEPACK_BIN_32, byte_count.to_bytes(4), *parts])
+    return payload, hash_encoded_state(memoryview(payload)[-byte_count:])
 
 
 def decode_snapshot(run: Run, payload: bytes) -> Snapshot:

@@ -8,11 +8,9 @@ import logging
 from contextlib import suppress
 from typing import NamedTuple
 
-import msgspec
-
 from roundledger.concurrency import TaskScope
 from roundledger.consensus.log import LogDivergedError
-from roundledger.ledger.snapshots import hash_encoded_state
+from roundledger.ledger.snapshots import compute_layout_digest, hash_encoded_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.nodes import RECHECK_INTERVAL_MS, SnapshotRequest, StateCheck
 from roundledger.protocol.checksums import is_intact
@@ -29,7 +27,7 @@ from roundledger.server.replica.state.history_records import derive_records
 from roundledger.server.replica.state.snapshots import (
     SNAPSHOT_NAME,
     Snapshot,
-    build_stored_snapshot,
+    encode_snapshot,
     load_snapshot,
 )
 from roundledger.server.waiting import ChangeNotifier
@@ -116,14 +114,13 @@ class StateChecker:
         raise UnavailableError(f"no state digest for log_index={request.log_index}")
 
     def _build_capture(self, snapshot: Snapshot, log_index: int) -> Capture:
-        stored = build_stored_snapshot(snapshot)
-        payload = msgspec.msgpack.encode(stored)  # The canonical encoder has no integer keys.
+        payload, state_digest = encode_snapshot(snapshot)
         check = StateCheck(
             log_index,
             self._cluster.log.find_rejoin_nonce(log_index),
-            stored.state.chain_digest,
-            stored.layout_digest,
-            hash_encoded_state(stored.encoded_state),
+            snapshot.state.chain_digest,
+            compute_layout_digest(),
+            state_digest,
             hash_encoded_state(payload),
         )
         return Capture(check, payload, snapshot.state.final_round)
