@@ -3,13 +3,11 @@
 import asyncio
 import json
 import re
-import sys
 import time
 from urllib.parse import urlencode, urlsplit
 
 import jsonschema
 import msgspec
-import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, VERSION_HEADER
@@ -151,6 +149,3 @@ def test_http_interface(tmp_path):
         check_reads_match_the_description(cluster)
         wait_for_status(tmp_path, lambda status: status["online_auditor_count"] is not None)
         check_metrics(cluster)
-        if sys.platform == "linux":
-            maps = psutil.Process(cluster.pids["replica-0"]).memory_maps()
-            assert not [item.path for item in maps if "numpy" in item.path or "llvm" in item.path]

@@ -3,10 +3,10 @@
 import asyncio
 from unittest.mock import Mock
 
-from roundledger.ledger.audits.state import AuditState
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.orders import EndRun, Pause
+from roundledger.server.replica.api import waits
 from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.waits import describe_referee_outage, iterate_causes
 from tests.audits.script import FIRST_AUDITOR
@@ -143,21 +143,12 @@ def test_causes_name_the_auditors_of_the_oldest_round(monkeypatch):
     assert "no auditor is enrolled" in StatusReplica(auditor_count=0).list_causes("audits")[0]
     replica = StatusReplica(host_count=1)
 
-    def list_causes(online_indexes, audits, is_known=True):
-        monkeypatch.setattr(AuditState, "iterate_audits", lambda _: audits)
+    def list_causes(online_indexes, awaited, is_known=True):
+        monkeypatch.setattr(waits, "list_awaited_auditors", lambda _: awaited)
         replica.set_online(online_indexes, is_known)
         return replica.list_causes("audits")[:-1]
 
-    optional, oldest, newer, unassigned = (
-        Mock(is_required=is_required, round_number=number, latest_auditor=index)
-        for is_required, number, index in [
-            (False, 1, second),
-            (True, 1, first),
-            (True, 2, second),
-            (True, 1, None),
-        ]
-    )
-    assert list_causes([first], [optional, oldest, newer]) == [f"awaited auditors: {first}"]
-    assert list_causes([first], [unassigned]) == [f"offline other auditors: {second}"]
-    assert list_causes([], [unassigned], is_known=False) == []
-    assert "no auditor is online" in list_causes([], [oldest])[0]
+    assert list_causes([first], {first}) == [f"awaited auditors: {first}"]
+    assert list_causes([first], {None}) == [f"offline other auditors: {second}"]
+    assert list_causes([], {None}, is_known=False) == []
+    assert "no auditor is online" in list_causes([], {first})[0]

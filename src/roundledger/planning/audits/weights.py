@@ -69,12 +69,3 @@ def compute_idle_capacities(
         return devices.compute_capacities(queue_lengths, period)
     max_duty = devices.duties[order[total_counts.searchsorted(audit_count)]]
     return np.where(devices.is_fast | (devices.duties <= max_duty), capacities, 0)
-
-
-class Device(NamedTuple):
-    duty: float
-    is_host: bool
-
-    def compute_capacity(self, period: float) -> float:
-        devices = Devices(np.array([self.duty]), np.array([self.is_host]))
-        return float(devices.compute_capacities(np.zeros(1, np.int64), period)[0])
