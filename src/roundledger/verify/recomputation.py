@@ -142,23 +142,22 @@ class Recomputation:
         files = _UpdateFiles(paths, commit.contribution_count, executions if is_pruned else [])
 
         def submit_commit(item: RetainedCommit, parent: _Checkpoint) -> _Checkpoint:
+            derive: Callable[..., _DerivedStripe] = partial(self._derive_stripe, files)
+            if has_sums:
+                derive = partial(self._derive_from_sum, commit)
             checkpoint = self._checkpoints[item.commit.commit_index] = [
-                submit_task(self._derive_stripe, files, item, index, stripe, self.amended_schedules)
+                submit_task(derive, item, index, stripe, self.amended_schedules)
                 for index, stripe in enumerate(parent)
             ]
-            submit_task(self._verify_round, item.commit, update_digests, checkpoint)
+            if not has_sums:
+                submit_task(self._verify_round, item.commit, update_digests, checkpoint)
             return checkpoint
 
         self._checkpoints = {}
         readers: list[Future[Any]] = []
+        self._checkpoint = submit_commit(RetainedCommit(commit, [], []), self._checkpoint)
         if has_sums:
-            self._checkpoint = self._checkpoints[commit.commit_index] = [
-                submit_task(self._derive_from_sum, commit, index, stripe, self.amended_schedules)
-                for index, stripe in enumerate(self._checkpoint)
-            ]
             readers.append(submit_task(self._verify_sums, files, commit, len(reexecuted)))
-        else:
-            self._checkpoint = submit_commit(RetainedCommit(commit, [], []), self._checkpoint)
         for item in bases.retained:
             parent_index = find_parent_index(item.commit, list(previous))
             submit_commit(item, previous[parent_index or INITIAL_COMMIT_INDEX])
@@ -241,14 +240,19 @@ class Recomputation:
     def _derive_from_sum(
         self,
         commit: CommittedRound,
+        item: RetainedCommit,
         stripe_index: int,
         previous: Future[_DerivedStripe],
         schedules: Sequence[Schedule],
     ) -> _DerivedStripe:
+        """`item` summed every update of the final `commit`, and perhaps struck ones."""
         stripe_sum = self._directory.read_sum(commit, stripe_index)
+        for header in item.struck_headers:
+            payloads = self._directory.read_struck_update(header.update_digest)
+            stripe_sum.add_payloads([payloads[stripe_index]])
         recipe = self._program.recipe.append_schedules(schedules)
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
-        if result != commit.results[stripe_index]:
+        if result != item.commit.results[stripe_index]:
             raise VerificationError(
                 f"{self._directory.get_sum_path(commit.round_number, stripe_index)}: the sum does "
                 f"not give the checkpoint that round {commit.round_number} committed"

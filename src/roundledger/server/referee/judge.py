@@ -249,7 +249,8 @@ class Judge:
         round_ = state.rounds.get(header.slot.round_number)
         records = round_.list_records(header.slot.host_index) if round_ else []
         has_pass = any(item.is_reexecuted for item in records if item.header == header)
-        return header.executor_index in state.convictions and not has_pass
+        index = header.executor_index
+        return (index in state.convictions or state.audits.is_on_probation(index)) and not has_pass
 
     def _list_correct_parties(self, header: Header, result: SlotResult) -> list[int]:
         challenges = [item.challenge.body for item in self._follower.state.list_disputes(header)]
