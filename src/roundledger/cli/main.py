@@ -25,6 +25,7 @@ _SECTIONS = {
         "join": ("participate:join_run", "Contribute updates to a run."),
         "audit": ("participate:audit_run", "Re-execute the contributions of others."),
         "doctor": ("doctor:check_machine", "Check this machine against a run, without an invite."),
+        "rankings": ("rankings:show_rankings", "List the volunteers by their work."),
         "service": ("service:app", "Volunteer in the background, at chosen hours."),
     },
     "Own a run": {

@@ -89,6 +89,13 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }
+    if training := status.training:
+        rows["learning rate"] = f"{training.learning_rate:.3g} after {training.step_count:,} steps"
+        if training.final_token_count is not None:
+            speed = training.tokens_per_second
+            rows["tokens"] = f"{training.final_token_count:,} final" + (
+                "" if speed is None else f", {speed:,.0f} per second"
+            )
     if status.useful_share is not None:
         rows["useful share"] = f"about {status.useful_share:.0%} of the online compute"
     if status.successor_urls:

@@ -301,7 +301,10 @@ class Predecessor:
                     f"the run would end with round {last_round} or the next, so name an earlier "
                     f"one with --round. {describe_withdrawal(notice)}"
                 )
-        successor.settings.check_schedule(run.manifest.initial_step_count + candidates[-1])
+        # A round without a contribution is no step.
+        step_count = run.manifest.initial_step_count + status.head_round
+        step_count = status.training.step_count if status.training else step_count
+        successor.settings.check_schedule(step_count + candidates[-1] - status.head_round)
 
     async def _wait_for_checkpoint(self, session: Session) -> int:
         """Return the last round, once no dispute is open.

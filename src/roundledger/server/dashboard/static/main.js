@@ -5,7 +5,7 @@ import { renderDisputes, renderEvidence } from "./dispute_pages.js";
 import { createBadge, createElement, formatCount } from "./elements.js";
 import { createNodeSection, createWarningSection } from "./health_sections.js";
 import { renderOverview } from "./overview_page.js";
-import { renderParticipant, renderParticipants } from "./participant_pages.js";
+import { renderParticipant, renderParticipants, renderRankings } from "./participant_pages.js";
 import { renderRound, renderRounds } from "./round_pages.js";
 import { restoreView, saveScrollTop, saveView, updateChildren, updateMain } from "./updates.js";
 
@@ -17,12 +17,14 @@ const RENDERERS = new Map([
   ["", [renderOverview]],
   ["rounds", [renderRounds, renderRound]],
   ["participants", [renderParticipants, renderParticipant]],
+  ["rankings", [renderRankings]],
   ["disputes", [renderDisputes, renderEvidence]],
 ]);
 const TITLES = new Map([
   ["", ["Overview"]],
   ["rounds", ["Rounds", "Round #"]],
   ["participants", ["Participants", "Participant #"]],
+  ["rankings", ["Rankings"]],
   ["disputes", ["Disputes", "Evidence #"]],
 ]);
 

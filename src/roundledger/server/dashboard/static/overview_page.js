@@ -39,6 +39,19 @@ function formatOnline(onlineCount, enrolledCount) {
   return `${onlineCount === null ? "?" : formatCount(onlineCount)} of ${enrolled}`;
 }
 
+const formatCompact = (value) =>
+  value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+
+function listTrainingFigures(training) {
+  const { final_token_count: tokenCount, tokens_per_second: speed } = training;
+  const speedNote = speed === null ? "no round in progress" : `${formatCompact(speed)} per second`;
+  const stepNote = `after ${formatCount(training.step_count)} steps`;
+  return [
+    tokenCount !== null && ["Final tokens", formatCompact(tokenCount), speedNote],
+    ["Learning rate", training.learning_rate.toExponential(2), stepNote],
+  ].filter(Boolean);
+}
+
 function createFigures(status, measured, { convictions, pardons }) {
   const pardonNote = pardons.length > 0 ? `${pardons.length} pardoned, ` : "";
   const latest = measured.at(-1);
@@ -52,6 +65,7 @@ function createFigures(status, measured, { convictions, pardons }) {
         ? `nats per token, round ${formatCount(latest.round_number)}${finalityNote}`
         : "not measured",
     ],
+    ...listTrainingFigures(status.training),
     [
       "Hosts online",
       formatOnline(status.online_host_count, status.host_count),

@@ -77,6 +77,20 @@ export async function renderParticipants({ read, offset }) {
   return [createSection("Participants", { aside }, table)];
 }
 
+export async function renderRankings({ read, offset }) {
+  const page = await read("rankings", { offset, max_count: PAGE_SIZE });
+  checkOffset(offset, page.total_count, "ranked participants");
+  const table = createTable(page.rankings, "No work is final yet.", {
+    Participant: (item) => createParticipantLink(item.participant_index),
+    Rank: (item) => formatCount(item.rank),
+    "Trained steps": (item) => formatCount(item.executed_step_count),
+    "Audited steps": (item) => formatCount(item.audited_step_count),
+  });
+  const note = createNote("By the local steps of final rounds. Convicted keys are not listed.");
+  const aside = createPager("rankings", offset, page.total_count);
+  return [createSection("Rankings", { aside }, table, note)];
+}
+
 export async function renderParticipant({ read, status, lastRound, number }) {
   const path = `participants/${number}`;
   const pageEnd = Math.max(1, lastRound ?? getLastOpenedRound(status));
