@@ -12,6 +12,7 @@ from roundledger.owner.requests import issue_orders
 from roundledger.protocol.orders import AmendTiming, Pardon, Withdraw
 from tests.cluster.support import start_test_run
 from tests.integration.test_dashboard import get_rows, get_section
+from tests.support.commands import run_command, run_json
 
 EQUIVOCATOR, HOST_COUNT, ROUND_COUNT = 1, 3, 15
 
@@ -213,7 +214,28 @@ async def check_navigation(page, url, test_run):
     await check_table_updates_after_a_click_and_back(page, url)
 
 
+async def check_work(page, url, test_run):
+    def add_tokens(reply):
+        reply["training"] |= {"final_token_count": 12_345_678, "tokens_per_second": 1500.0}
+
+    key = test_run.run.manifest.owner_key.hex()
+    report = await asyncio.to_thread(run_json, "rankings", url, "--owner-key", key)
+    await page.goto(f"{url}/#/rankings")
+    indexes = [str(item["participant_index"]) for item in report["rankings"]]
+    assert sorted(indexes) == ["0", "2"]
+    await expect(get_rows(page, "Rankings").get_by_role("link")).to_have_text(indexes)
+    await edit_replies(page, "**/v1/status*", add_tokens)
+    await page.goto(f"{url}/#/")
+    await expect(page.locator(".figures")).to_contain_text("Final tokens12.3M1.5K per second")
+    await expect(page.locator(".figures")).to_contain_text(f"e-3after {ROUND_COUNT} steps")
+    await page.unroute_all(behavior="ignoreErrors")
+    result = await asyncio.to_thread(run_command, "status", url, "--owner-key", key)
+    assert f"after {ROUND_COUNT} steps" in result.stdout
+
+
 async def check_explanations(page, url, test_run):
+    await check_work(page, url, test_run)
+
     def add_reexecution(reply):
         reply["convictions"][0]["offence"] = "false_header"
         reply["rollbacks"][0].update(first_round=2, abandoned=[{"round_number": 2}])

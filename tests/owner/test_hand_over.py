@@ -136,6 +136,16 @@ def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
     assert_refused_before_the_end(old, new, "learning rate 0")
     edit_run_file(new, decay_end=1000)
 
+    async def report_more_steps_than_rounds(session, endpoint, request, **options):
+        reply = await original_call(session, endpoint, request, **options)
+        if training := getattr(reply, "training", None):
+            return replace(reply, training=replace(training, step_count=1000))
+        return reply
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Session, "call_replica", report_more_steps_than_rounds)
+        assert_refused_before_the_end(old, new, "learning rate 0")
+
     next_round = run_json("status", old)["final_round"] + 1
     run_json("withdraw", old, f"{next_round}-", "--reason", "bad rate")
     assert_refused_before_the_end(old, new, "bad rate")

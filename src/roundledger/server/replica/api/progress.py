@@ -4,9 +4,9 @@ import numpy as np
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.browsing import PageRead
+from roundledger.protocol.api.rankings import LIST_RANKINGS, Ranking, RankingsReply
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.progress import TrainingProgress, count_step_tokens, get_local_steps
-from roundledger.protocol.rankings import LIST_RANKINGS, Ranking, RankingsReply
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.schedule import FULL_RATE_PPM, compute_rate_ppm
 from roundledger.server.replica.state.applier import Applier
