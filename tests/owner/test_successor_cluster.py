@@ -115,3 +115,9 @@ def test_draft_refuses_a_new_name_at_which_no_node_answers(tmp_path):
         assert "no node answers at localhost" in error
         (path / "urls.toml").write_text(text)
         run_json("hand-over", path, tmp_path / "new", "--draft")
+
+
+def test_restore_needs_a_draft_for_a_name_that_can_be_a_proxy(tmp_path):
+    path = create_small_run(tmp_path / "run", machines=MACHINES, own_certificates=True).directory
+    path.urls_path.write_text(path.urls_path.read_text().replace("a.invalid", "other.invalid"))
+    assert "Pass --draft" in run_failing("restore", path.path, tmp_path / "new")

@@ -81,13 +81,15 @@ def restore_run(
     from roundledger.owner.recovery.restore import Restoration
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
-    from roundledger.owner.successor_cluster import copy_archive_secrets
+    from roundledger.owner.successor_cluster import check_settled_hosts, copy_archive_secrets
     from roundledger.storage.closing_files import PARENT_CLOSING_NAME
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 
     owner, successor = Owner(directory), RunDirectory(successor_directory)
     successor.check_unused()
+    if not (draft or successor.run_file_path.exists()):
+        check_settled_hosts(owner.directory, (), "Pass --draft and check cluster.machines")
     successor.path.mkdir(parents=True, exist_ok=True)
     # Not in the system's temporary directory, which may be too small for a checkpoint.
     with TemporaryDirectory(prefix=".roundledger-sources-", dir=successor.path) as scratch_name:

@@ -44,16 +44,25 @@ async def fetch_machine_hosts(session: Session, owner: Owner) -> set[str]:
     if not urls.own_certificates:
         return set()
     await asyncio.gather(*starmap(ask_node, hosts.items()))
-    settled_hosts = _list_peer_hosts(_read_configs(directory, hosts)).union(answers)
+    check_settled_hosts(directory, answers, "Start a node there")
+    return {host for host, is_machine in answers.items() if is_machine}
+
+
+def check_settled_hosts(
+    directory: RunDirectory, answered_hosts: Iterable[str], advice: str
+) -> None:
+    """Raise if the files leave open whether a host of urls.toml is a proxy or a renamed machine."""
+    urls = directory.read_urls()
+    hosts = _list_hosts(urls.urls) if urls.own_certificates else {}
+    settled_hosts = _list_peer_hosts(_read_configs(directory, hosts)).union(answered_hosts)
     for name, host in hosts.items():
         certified_host = read_certified_host(directory, name) or host
         if host not in settled_hosts and certified_host != host:
             raise ConfigurationError(
                 f"no node answers at {host}, so it can be a proxy or the new name of {name}'s "
-                f"machine. Start a node there, or write {certified_host} in {directory.urls_path} "
-                f"for a proxy, or run `amend certificate` for {name} after a rename"
+                f"machine, which is certified as {certified_host}. {advice}, or name the machine "
+                f"in {directory.urls_path} and run `amend certificate` if it was renamed"
             )
-    return {host for host, is_machine in answers.items() if is_machine}
 
 
 def _list_hosts(urls: Mapping[str, str]) -> dict[str, str]:

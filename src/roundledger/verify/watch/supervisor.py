@@ -213,6 +213,8 @@ class Supervisor:
         if watcher.checked_round != self._reported_round:
             self._reported_round = watcher.checked_round
             logger.info("checked up to the final round %d", watcher.checked_round)
+        elif not (is_current or watcher.checked_round):
+            logger.info("applied the ledger up to the final round %d", watcher.state.final_round)
         if watcher.notice and watcher.notice.handover:
             return is_current and watcher.state.is_run_complete
         is_sampling = watcher.sampler and not watcher.sampler.is_idle
