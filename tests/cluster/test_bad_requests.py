@@ -13,6 +13,7 @@ from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.disputes import MAX_MOVE_BYTES
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import Accept, Tick
@@ -95,9 +96,11 @@ async def run_bad_requests(path):
             for name in list_serving_nodes(test_run, endpoint):
                 with pytest.raises(InvalidRequestError):
                     await test_run.retry_call(name, endpoint, request)
+        # A report needs no authorization.
+        examples = dict(requests) | {REPORT_FAKE: FakeReport(host.build_upload().header.body)}
         for endpoint in list_public_endpoints():
             if endpoint.route.method == "POST":
-                await check_raw_requests(test_run, endpoint, encode(dict(requests)[endpoint]))
+                await check_raw_requests(test_run, endpoint, encode(examples[endpoint]))
         for name, targets in MALFORMED_TARGETS.items():
             for target in targets:
                 assert await fetch_error(test_run, name, "GET", target) == (400, "invalid")
