@@ -70,7 +70,7 @@ class RoundRecorder:
         self._loaded_counts[number] += 1
         if self._loaded_counts[number] == self._host_count:
             self.cpu_seconds[number] = {
-                role: sum(sum(process.cpu_times()[:2]) for process in processes)
+                role: sum(sum(process.cpu_times()[:2]) for process in add_children(processes))
                 for role, processes in self.processes.items()
             }
             self.cpu_seconds[number]["one_aggregator_event_loop"] = statistics.mean(
@@ -84,8 +84,14 @@ class RoundRecorder:
 
     def record_peak_memory(self) -> None:
         """Add up each server's own peak, which is at least the peak of their sum."""
-        servers = [process for role in NodeRole for process in self.processes[role]]
+        servers = add_children([item for role in NodeRole for item in self.processes[role]])
         self.peak_server_bytes = sum(read_peak_resident_bytes(item.pid) for item in servers)
+
+
+def add_children(processes: list[psutil.Process]) -> list[psutil.Process]:
+    """A replica can have gateways. `Process.children` would scan every process of the machine."""
+    paths = (Path(f"/proc/{item.pid}/task/{item.pid}/children") for item in processes)
+    return processes + [psutil.Process(int(pid)) for path in paths for pid in path.read_text().split()]
 
 
 def read_main_thread_seconds(process: psutil.Process) -> float:
