@@ -14,6 +14,7 @@ import uvloop
 
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.fair_share import FairShare
+from roundledger.network.http_connections import READ_THRESHOLD_BYTES
 from roundledger.network.http_mapping import CREDENTIAL_HEADER, MESSAGEPACK_TYPE
 from roundledger.network.http_objects import SEGMENT_BYTES
 from roundledger.network.peer_server import PeerServer
@@ -474,5 +475,21 @@ def test_binding_delays_a_request_until_it_has_capacity():
             assert service.request_count == 0
             service.gate.set()
             assert await call == request
+
+    uvloop.run(scenario())
+
+
+def test_sender_above_the_minimum_rate_outlasts_the_read_threshold():
+    async def scenario():
+        async with start_http(stall_timeout_ms=1500, min_bytes_per_second=1000) as fixture:
+            body = encode(Echo(bytes(2 * READ_THRESHOLD_BYTES)))
+            request = build_request("POST", ECHO.route.path, body=body)
+            reader, writer = await asyncio.open_connection("127.0.0.1", fixture.port)
+            for offset in range(0, 200_000, 5000):
+                writer.write(request[offset : offset + 5000])
+                await asyncio.sleep(0.1)
+            writer.write(request[200_000:])
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+            writer.close()
 
     uvloop.run(scenario())

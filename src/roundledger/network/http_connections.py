@@ -22,7 +22,7 @@ from roundledger.network.listener import ConnectionPermit
 from roundledger.network.reply_reserve import ReplyReserve
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
-from roundledger.network.sockets import limit_unsent_bytes
+from roundledger.network.sockets import limit_unsent_bytes, set_read_threshold
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Priority
@@ -48,6 +48,10 @@ ADDRESS_MS_PER_ITERATION = 5
 # Receiving takes time too, so a long body takes a turn after each part of this size.
 BODY_BYTES_PER_TURN = MEBIBYTE
 BODY_TURNS_PER_ITERATION = 4
+# The kernel collects this much of a longer body before it wakes the event loop.
+READ_THRESHOLD_BYTES = 256 * 1024
+# TLS may have read this much of the rest of a body, as a part of a record.
+_MAX_UNDECRYPTED_BYTES = 17 * 1024
 _ABSOLUTE_FORM_PREFIX = re.compile(rb"^https?://[^/?]*/?", re.IGNORECASE)
 _STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
 
@@ -99,8 +103,7 @@ class ClientLimits:
             self.json_share.release_all()
             self.decoding_share.release_all()
             for connection in [item for item in self.connections if item.deadline < cutoff]:
-                self.counters["timed_out_connections"] += 1
-                connection.abort()
+                connection.handle_timeout()
 
     def add_idle_connection(self, connection: "ClientConnection") -> None:
         self._idle_connections.setdefault(connection.address, OrderedDict())[connection] = None
@@ -159,7 +162,7 @@ class ClientConnection(HttpStream):
         self._task: asyncio.Task[None] | None = None
         # The part of the body that `read_body` awaits. Input goes there instead of to the parser.
         self._unread_body: memoryview | None = None
-        self._turn_bytes = 0
+        self._turn_bytes = self._threshold_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -213,6 +216,13 @@ class ClientConnection(HttpStream):
         self.transport.abort()
         self.discard_input()
 
+    def handle_timeout(self) -> None:
+        if self._threshold_bytes:  # The bytes in the kernel may still postpone the deadline.
+            self._set_threshold(0)
+        else:
+            self.limits.counters["timed_out_connections"] += 1
+            self.abort()
+
     def evict(self) -> None:
         """Close an idle connection, and release its permit before the event loop reports that."""
         self.abort()
@@ -226,6 +236,8 @@ class ClientConnection(HttpStream):
             return start
         body = self._unread_body = allocate_buffer(body_bytes)
         self.deadline, self._turn_bytes = self._compute_deadline(0), 0
+        if body_bytes > READ_THRESHOLD_BYTES + _MAX_UNDECRYPTED_BYTES:
+            self._set_threshold(READ_THRESHOLD_BYTES)
         self.data_received(start)
         try:
             if not start and self.get_header(b"expect").lower() == "100-continue":
@@ -312,6 +324,9 @@ class ClientConnection(HttpStream):
 
     def _advance_body(self, unread: memoryview, byte_count: int) -> None:
         self._unread_body = unread[byte_count:]
+        max_threshold_bytes = max(0, len(self._unread_body) - _MAX_UNDECRYPTED_BYTES)
+        if self._threshold_bytes > max_threshold_bytes:
+            self._set_threshold(max_threshold_bytes)
         if self._unread_body:
             earned_seconds = byte_count / self.limits.settings.min_bytes_per_second
             self.deadline = min(self.deadline + earned_seconds, self._compute_deadline(0))
@@ -323,6 +338,11 @@ class ClientConnection(HttpStream):
             self.parser = httptools.HttpRequestParser(self)  # The old one still expects the body.
             self.is_complete = True
             self._notify_waiter()
+
+    def _set_threshold(self, byte_count: int) -> None:
+        self._threshold_bytes = byte_count
+        if not self.is_closing():
+            set_read_threshold(self.transport.get_extra_info("socket"), byte_count)
 
     def _compute_deadline(self, byte_count: int) -> float:
         """Allow one stall, plus the time that `byte_count` bytes take at the minimum rate."""

@@ -1,11 +1,12 @@
 """Large requests to one peer, which threads send on blocking connections of their own.
 
 The kernel's copy and the encryption then run beside the event loop, without the interpreter lock.
-The peer sees ordinary connections. See journal/upload-path.md.
+Under TLS, requests travel in `bulk_records`. See journal/upload-path.md.
 """
 
 import asyncio
 import os
+import secrets
 import socket
 import ssl
 import struct
@@ -18,6 +19,12 @@ from functools import partial
 from itertools import islice
 from typing import TypeVar
 
+from roundledger.network.bulk_records import (
+    KEY_BYTES,
+    MAX_BYTES_PER_KEY,
+    MAX_RECORD_BYTES,
+    RecordWriter,
+)
 from roundledger.network.congestion import DeliveryProgress, TcpStatistics, read_statistics
 from roundledger.network.peer_connection import (
     FRAGMENT_BYTES,
@@ -38,7 +45,6 @@ MAX_CONNECTIONS_PER_PEER = 4
 _MAX_UNSENT_BYTES = FRAGMENT_BYTES
 _MAX_BUFFERS_PER_SEND = 256
 _MIN_TIMEOUT_SECONDS = 0.001
-_MAX_BYTES_PER_TLS_WRITE = MEBIBYTE
 _TIMEVAL = struct.Struct("ll")
 _CALL_ID = 1
 
@@ -73,6 +79,7 @@ class BulkConnection:
         self._settings = settings
         self._tls_context = tls_context
         self._socket: socket.socket | None = None
+        self._records: RecordWriter | None = None
         self._is_aborted = False
         self._last_send_time = 0.0
         self._unparsed = b""
@@ -92,7 +99,8 @@ class BulkConnection:
     def is_expired(self) -> bool:
         """An idle connection sends no pings, so the peer closes it at its silence timeout."""
         idle_ms = 1000 * (time.monotonic() - self._last_send_time)
-        return idle_ms > self._settings.silence_timeout_ms / 2
+        is_key_spent = self._records is not None and self._records.byte_count > MAX_BYTES_PER_KEY
+        return is_key_spent or idle_ms > self._settings.silence_timeout_ms / 2
 
     def abort(self) -> None:
         """Make an `exchange` on another thread fail."""
@@ -126,24 +134,33 @@ class BulkConnection:
             self._send_buffers(connection, [header, message], timeout_ms)
             _, answer = self._receive_message(connection, timeout_ms)
             message = self._handshake.receive_message(answer)
+        if self._tls_context:
+            key = secrets.token_bytes(KEY_BYTES)
+            header = FRAME_HEADER.pack(KEY_BYTES, 0, FrameKind.RECORD_KEY)
+            self._send_buffers(connection, [header, key], timeout_ms)
+            # Until then, the peer would read records as TLS.
+            self._receive_message(connection, timeout_ms, answers_pings=False)
+            self._records = RecordWriter(key)
         return connection
 
     def _send_buffers(
         self, connection: socket.socket, buffers: Sequence[Buffer], timeout_ms: int
     ) -> None:
         unsent = deque(memoryview(buffer) for buffer in buffers if buffer)
-        while unsent:
-            if isinstance(connection, ssl.SSLSocket):  # It has no `sendmsg`.
-                data = b"".join(take_bytes(unsent, _MAX_BYTES_PER_TLS_WRITE))
-                unsent.appendleft(memoryview(data))
-                send = partial(connection.send, data)
-            else:
-                send = partial(connection.sendmsg, list(islice(unsent, _MAX_BUFFERS_PER_SEND)))
-            deadline = _Deadline(timeout_ms)
-            take_bytes(unsent, _run_transfer(connection, socket.SO_SNDTIMEO, deadline, send))
+        if self._records:
+            while unsent:
+                record = self._records.encrypt_record(take_bytes(unsent, MAX_RECORD_BYTES))
+                _send_raw_bytes(connection, deque([record]), timeout_ms)
+        elif self._tls_context:  # Only handshakes, which fit in one TLS record.
+            send = partial(connection.send, b"".join(unsent))
+            _run_transfer(connection, socket.SO_SNDTIMEO, _Deadline(timeout_ms), send)
+        else:
+            _send_raw_bytes(connection, unsent, timeout_ms)
         self._last_send_time = time.monotonic()
 
-    def _receive_message(self, connection: socket.socket, timeout_ms: int) -> tuple[int, bytes]:
+    def _receive_message(
+        self, connection: socket.socket, timeout_ms: int, *, answers_pings: bool = True
+    ) -> tuple[int, bytes]:
         """Return the next message, which must be small. Pings do not count as progress."""
         deadline = _Deadline(timeout_ms)
         while True:
@@ -154,7 +171,8 @@ class BulkConnection:
                 raise ConnectionError(f"an answer of {size} bytes exceeds {SMALL_MESSAGE_BYTES}")
             if kind != FrameKind.PING:
                 return kind, self._receive_bytes(connection, size, deadline)
-            self._send_buffers(connection, [header], timeout_ms)
+            if answers_pings:
+                self._send_buffers(connection, [header], timeout_ms)
 
     def _receive_bytes(self, connection: socket.socket, size: int, deadline: _Deadline) -> bytes:
         receive = partial(connection.recv, SMALL_MESSAGE_BYTES)
@@ -164,6 +182,14 @@ class BulkConnection:
             self._unparsed += part
         data, self._unparsed = self._unparsed[:size], self._unparsed[size:]
         return data
+
+
+def _send_raw_bytes(connection: socket.socket, unsent: deque[memoryview], timeout_ms: int) -> None:
+    """This bypasses the TLS of `connection`."""
+    while unsent:
+        buffers = list(islice(unsent, _MAX_BUFFERS_PER_SEND))
+        send, deadline = partial(socket.socket.sendmsg, connection, buffers), _Deadline(timeout_ms)
+        take_bytes(unsent, _run_transfer(connection, socket.SO_SNDTIMEO, deadline, send))
 
 
 def _run_transfer(

@@ -51,6 +51,8 @@ class FrameKind(IntEnum):
     PING = 7
     # Has no payload. Its size is that of a message whose fragments are queued at the sender.
     ANNOUNCE = 8
+    # From a caller over TLS: the key of its further input. The empty answer confirms it.
+    RECORD_KEY = 9
 
 
 class _IncomingMessage:
@@ -102,13 +104,18 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._last_send_time = self._last_fragment_time = self._last_delivery_time = 0.0
         self._delivery = DeliveryProgress()
         self._fragment_bytes = FRAGMENT_BYTES
+        self._has_large_output = False
         self._tick_statistics: TcpStatistics | None = None
+        self._has_partial_record = False
         self._partial_header = b""
         self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
 
     @abstractmethod
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         """Take a complete message from the authenticated peer."""
+
+    def handle_record_key(self, key: bytes) -> None:
+        raise VerificationError("this connection takes no record key")
 
     def handle_sent(self, call_id: int) -> None:
         """Note that the last fragment of a large message has been written."""
@@ -133,6 +140,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             # This frame also tells the peer that the message is queued, which counts as progress.
             announcement = FRAME_HEADER.pack(message_bytes, call_id, FrameKind.ANNOUNCE)
             self._transport.writelines([announcement])
+            self._has_large_output = True
             self._outgoing[call_id] = (kind, deque(memoryview(part) for part in (prefix, *body)))
             self._write_fragments()
 
@@ -155,6 +163,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             async with self._pacing_locks[priority]:
                 while rest_bytes and self.close_reason is None:
                     byte_count = await link.acquire_bytes(flow, priority, rest_bytes)
+                    self._has_large_output = True
                     rest_bytes, self._last_send_time = rest_bytes - byte_count, self.loop.time()
                     frame_kind = FrameKind.FRAGMENT if rest_bytes else kind
                     self._write_frame(call_id, frame_kind, *take_bytes(rest, byte_count))
@@ -184,9 +193,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
     def is_receiving(self) -> bool:
         """Return whether a large message is incomplete, and has lately advanced."""
         return (
-            bool(self._incoming)
-            and self.loop.time() < self._last_fragment_time + ARRIVAL_TIMEOUT_SECONDS
-        )
+            bool(self._incoming) or self._has_partial_record
+        ) and self.loop.time() < self._last_fragment_time + ARRIVAL_TIMEOUT_SECONDS
 
     def close(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
@@ -230,6 +238,11 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
     def data_received(self, data: memoryview) -> None:
         """Take decrypted input from a `TlsStream`."""
         self._consume_input(0, data)
+
+    def record_arrival(self, *, has_partial_record: bool) -> None:
+        """Note progress that a `TlsStream` cannot decrypt yet."""
+        self._has_partial_record, self._silent_tick_count = has_partial_record, 0
+        self._last_fragment_time = self.loop.time()
 
     def _consume_input(self, stored_bytes: int, rest: memoryview) -> None:
         """Count `stored_bytes` that are already in the current message, then parse `rest`."""
@@ -287,6 +300,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             data = message.data[: message.received_bytes]
             if self._handshake:
                 self._continue_handshake(self._handshake, data)
+            elif self._frame_kind == FrameKind.RECORD_KEY:
+                self.handle_record_key(bytes(data))
             elif self._frame_kind < FrameKind.FRAGMENT:
                 self.handle_message(self._frame_call_id, self._frame_kind, data)
 
@@ -325,7 +340,9 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self.loop.call_soon(self._continue_writing)
 
     def _schedule_tick(self) -> None:
-        self._tick_timer = self.loop.call_later(self._tick_seconds, self._check_silence)
+        """All connections tick together, because waking an idle process costs the most."""
+        tick_time = (round(self.loop.time() / self._tick_seconds) + 1) * self._tick_seconds
+        self._tick_timer = self.loop.call_at(tick_time, self._check_silence)
 
     def _set_fragment_size(self, byte_count: int) -> None:
         """Unsent bytes must wait in `_outgoing`, where small messages can pass them."""
@@ -337,7 +354,10 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         """On a full link, a fragment can take longer than a call's timeout to leave the kernel."""
         tcp_socket = self._transport.get_extra_info("socket")
         before, after = self._tick_statistics, read_statistics(tcp_socket)
-        self._tick_statistics = after
+        self._has_large_output = bool(after and after.unsent_bytes) or (
+            self.loop.time() < self._last_send_time + self._settings.silence_timeout_ms / 1000
+        )
+        self._tick_statistics = after if self._has_large_output else None
         if after and after.unsent_bytes and self._delivery.has_advanced(tcp_socket):
             self._last_send_time = self._last_delivery_time = self.loop.time()
         if before and after:
@@ -358,5 +378,6 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             return
         if self._handshake is None:
             self._write_frame(0, FrameKind.PING, b"")
-        self._observe_delivery()
+        if self._has_large_output:
+            self._observe_delivery()
         self._schedule_tick()

@@ -10,8 +10,9 @@ from roundledger.network.listener import ConnectionPermit, Listener
 from roundledger.network.peer_connection import SMALL_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
+from roundledger.network.tls_stream import TlsStream
 from roundledger.protocol.encoding import Buffer, decode, encode_buffers
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import DecodingError, VerificationError
 from roundledger.protocol.replies import (
     NotFoundError,
     RequestError,
@@ -139,6 +140,12 @@ class _ServerConnection(PeerConnection):
 
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         self._server.start_request(self, call_id, data)
+
+    def handle_record_key(self, key: bytes) -> None:
+        if not isinstance(self._transport, TlsStream):
+            raise VerificationError("a record key needs TLS")
+        self._transport.expect_records(key)
+        self.send_message(0, FrameKind.RECORD_KEY, b"", ())
 
     def handle_announcement(self, message_bytes: int) -> None:
         self._server.link.expect_bytes(message_bytes)

@@ -23,6 +23,12 @@ def limit_unsent_bytes(tcp_socket: socket.socket, max_bytes: int) -> None:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_bytes)
 
 
+def set_read_threshold(tcp_socket: socket.socket, min_bytes: int) -> None:
+    """Otherwise each packet wakes the event loop. Never pass more than the peer has yet to send."""
+    with suppress(OSError):
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, max(1, min_bytes))
+
+
 def enable_keepalive(tcp_socket: socket.socket) -> None:
     """A server that lost power closes nothing. Once it is back, it answers a probe with a reset."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -12,10 +12,12 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any, cast
 
-from roundledger.network.http_stream import HttpStream, receive_buffer
+from roundledger.network.bulk_records import KEY_BYTES, MAX_RECORD_BYTES, RecordReader
+from roundledger.network.http_stream import HttpStream, allocate_buffer, receive_buffer
 from roundledger.network.peer_connection import PeerConnection
 from roundledger.network.scheduler import FairScheduler
 from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import VerificationError
 
 RECORD_BYTES = 16 * 1024
 # Room for the framing of the records of one read, and for a request head in a record of its own.
@@ -34,7 +36,7 @@ class _SharedBuffers(threading.local):
 
     def __init__(self) -> None:
         self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.plaintext = memoryview(bytearray(len(receive_buffer.view) + 2 * RECORD_BYTES))
+        self.plaintext = allocate_buffer(MAX_RECORD_BYTES + RECORD_BYTES)
 
 
 _shared_buffers = _SharedBuffers()
@@ -49,6 +51,7 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         self._handshake_input = b""
         self._protocol: StreamProtocol | None = None
         self._has_handshake_input = asyncio.Event()
+        self._records: RecordReader | None = None
 
     async def complete_handshake(self, scheduler: FairScheduler, address: str) -> None:
         """Every step takes a turn, because the client decides which is expensive."""
@@ -68,6 +71,12 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         ciphertext, self._handshake_input = self._handshake_input, b""
         self._decrypt_input(protocol, ciphertext)
 
+    def expect_records(self, key: bytes) -> None:
+        """Read all further input as bulk records. The output remains TLS."""
+        if len(key) != KEY_BYTES or self._records:
+            raise VerificationError(f"a connection takes one record key of {KEY_BYTES} bytes")
+        self._records = RecordReader(key)
+
     # Called by the socket's transport.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -80,6 +89,8 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             protocol.connection_lost(exc)
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        if self._records:
+            return self._records.view_free_space()
         if self._protocol is None:
             return receive_buffer.view[: RECORD_BYTES + _FRAMING_BYTES]
         if isinstance(self._protocol, HttpStream):
@@ -88,7 +99,9 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         return receive_buffer.view
 
     def buffer_updated(self, nbytes: int) -> None:
-        if self._protocol:
+        if self._records:
+            self._decrypt_record(self._records, cast(PeerConnection, self._protocol), nbytes)
+        elif self._protocol:
             self._decrypt_input(self._protocol, receive_buffer.view[:nbytes])
         else:
             self._handshake_input += receive_buffer.view[:nbytes]
@@ -154,6 +167,16 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             self._handshake_input = self._incoming.read()
             self._send_output()
             self._transport.resume_reading()
+
+    def _decrypt_record(self, records: RecordReader, peer: PeerConnection, byte_count: int) -> None:
+        try:
+            plaintext = records.decrypt_input(byte_count, _shared_buffers.plaintext)
+        except VerificationError as error:
+            peer.close(f"peer rejected: {error}")
+            return
+        peer.record_arrival(has_partial_record=records.count_missing_bytes() > 0)
+        if plaintext:
+            peer.data_received(plaintext)
 
     def _decrypt_input(self, protocol: StreamProtocol, ciphertext: Buffer) -> None:
         incoming, plaintext, byte_count, is_open = (

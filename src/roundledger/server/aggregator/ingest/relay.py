@@ -87,7 +87,9 @@ class _MemberQueue:
         self._store_batch = store_batch
         max_count = MAX_QUEUE_BYTES // (stripe.held_stripe_count * stripe.payload_bytes)
         self._max_count = max(stripe.batch_count, min(MAX_QUEUE_COUNT, max_count))
-        self._is_batch_due = asyncio.Event()
+        # One is woken for each batch, where an event would wake them all.
+        self._idle_senders: list[asyncio.Future[None]] = []
+        self._is_waking = False
         # While it runs, only a full batch leaves.
         self._spacing_timer: asyncio.TimerHandle | None = None
         self.writes: deque[_QuorumWrite] = deque()
@@ -96,14 +98,14 @@ class _MemberQueue:
         if len(self.writes) >= self._max_count:
             self.writes.popleft().record_vote(False)
         self.writes.append(write)
-        if self._has_due_batch():
-            self._is_batch_due.set()
+        self._wake_sender()
 
     async def run_sender(self) -> NoReturn:
         while True:
             while not self._has_due_batch():
-                self._is_batch_due.clear()
-                await self._is_batch_due.wait()
+                self._idle_senders.append(asyncio.get_running_loop().create_future())
+                await self._idle_senders[-1]
+                self._is_waking = False
             if not self._spacing_timer and (spacing_ms := compute_spacing_ms(self._ledger.state)):
                 loop = asyncio.get_running_loop()
                 self._spacing_timer = loop.call_later(spacing_ms / 1000, self._end_spacing)
@@ -118,12 +120,18 @@ class _MemberQueue:
 
     def _end_spacing(self) -> None:
         self._spacing_timer = None
-        if self.writes:
-            self._is_batch_due.set()
+        self._wake_sender()
+
+    def _wake_sender(self) -> None:
+        if self._idle_senders and not self._is_waking and self._has_due_batch():
+            self._is_waking, sender = True, self._idle_senders.pop()
+            if not sender.cancelled():
+                sender.set_result(None)
 
     async def _send_batch(self) -> bool:
         stripe = self._stripe
         batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
+        self._wake_sender()
         try:
             votes = await self._store_batch([write.update for write in batch])
         except RECOVERABLE_ERRORS:
