@@ -109,7 +109,7 @@ class Host:
     async def _prefetch_weights(self, commit: CommittedRound) -> None:
         """Load a new lineage while computing on the old, so that the next slot is on time."""
         context = self._context
-        load = partial(context.resources.weights_cache.load_commit, context.downloader, commit)
+        load = partial(context.resources.weights_cache.prefetch_commit, context.downloader, commit)
         with suppress(RequestError, VerificationError):  # The next slot's load retries.
             await self._loads.load_in_background(load)
 
