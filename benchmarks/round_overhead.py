@@ -91,7 +91,9 @@ class RoundRecorder:
 def add_children(processes: list[psutil.Process]) -> list[psutil.Process]:
     """A replica can have gateways. `Process.children` would scan every process of the machine."""
     paths = (Path(f"/proc/{item.pid}/task/{item.pid}/children") for item in processes)
-    return processes + [psutil.Process(int(pid)) for path in paths for pid in path.read_text().split()]
+    return processes + [
+        psutil.Process(int(pid)) for path in paths for pid in path.read_text().split()
+    ]
 
 
 def read_main_thread_seconds(process: psutil.Process) -> float:
