@@ -1,6 +1,7 @@
 """A stripe whose cache holds one state advances it in place, and no reader sees it change."""
 
 import asyncio
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -149,7 +150,9 @@ async def test_a_snapshot_is_checked_without_loading_it(monkeypatch):
     assert states.list_snapshots() == [key]
     held = await states.load_snapshot(key)
     weights, optimizer = held.state.to_buffers()
-    states._get_file(key).write_state(held.commit, [weights, bytes(len(optimizer))])
+    with closing(states.get_file(key).open_parts()) as parts:
+        assert parts.read_range(0, 3, len(weights)) == weights[3:]
+    states.get_file(key).write_state(held.commit, [weights, bytes(len(optimizer))])
     await states.check_snapshot(key)
     assert cluster.get_metric(0, "damaged_files_total") == 1
 

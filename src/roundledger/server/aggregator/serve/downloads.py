@@ -149,7 +149,7 @@ class DownloadHandler:
     async def _has_only_sum(self, commit: StripeCommit) -> bool:
         store, backups = self._store, self._store.backups
         is_irreparable = store.catalog.is_irreparable(commit.round_number)
-        return is_irreparable and backups.uses_sum(commit) and await backups.has_backup(commit)
+        return is_irreparable and await backups.holds_sum(commit)
 
     def _is_ambiguous(self, request: UpdatesRead) -> bool:
         """Until the round is final, a rollback can commit other updates with the same sum."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
@@ -10,6 +10,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.member import GroupMember
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
+from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.storage.disk import StorageError
 
 
@@ -18,6 +19,11 @@ def _read_range(path: Path, request: ObjectRead) -> ByteRange:
     with path.open("rb") as file:
         file.seek(start)
         return ByteRange(memoryview(file.read(stop - start)), total_bytes)
+
+
+def _read_optimizer(file: SnapshotFile, start: int, stop: int) -> bytes:
+    with closing(file.open_parts()) as parts:
+        return parts.read_range(1, start, stop)
 
 
 class OptimizerHandler:
@@ -62,7 +68,9 @@ class OptimizerHandler:
         )
         with suppress(StorageError):  # A later snapshot may have replaced it.
             async with self._read_lock:
-                data = await states.read_optimizer_range(keys[0], start, stop)
+                data = await asyncio.to_thread(
+                    _read_optimizer, states.get_file(keys[0]), start, stop
+                )
                 return ByteRange(memoryview(data), total_bytes)
         return None
 

@@ -4,14 +4,13 @@ It is read in blocks, so that no read holds a second copy of a state. Every call
 """
 
 from collections.abc import Callable, Sequence
-from contextlib import closing
 from functools import partial
 
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import Buffer, encode
 from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
-from roundledger.storage.disk import DamagedRecordError, Disk
+from roundledger.storage.disk import DamagedRecordError, Disk, File
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
@@ -19,6 +18,26 @@ from roundledger.storage.snapshot import replace_segment
 
 def _copy_block(target: memoryview, start: int, block: bytes) -> None:
     target[start : start + len(block)] = block
+
+
+class SnapshotParts:
+    """Stays readable after the snapshot is deleted. Part 0 is the weights, and 1 the optimizer."""
+
+    def __init__(self, file: File, part_sizes: tuple[int, int]) -> None:
+        self._file = file
+        optimizer_offset = file.get_size() - part_sizes[1]
+        self._offsets = optimizer_offset - HEADER_BYTES - part_sizes[0], optimizer_offset
+
+    def read_range(self, part_index: int, start: int, stop: int) -> bytes:
+        """Nothing checks these bytes, because a checksum covers a whole part."""
+        if self._offsets[0] > 0:
+            data = self._file.read(self._offsets[part_index] + start, stop - start)
+            if len(data) == stop - start:
+                return data
+        raise DamagedRecordError(f"a snapshot of {self._file.get_size()} bytes is truncated")
+
+    def close(self) -> None:
+        self._file.close()
 
 
 class SnapshotFile:
@@ -37,14 +56,8 @@ class SnapshotFile:
             [None if target is None else partial(_copy_block, target) for target in targets]
         )
 
-    def read_optimizer_range(self, start: int, stop: int) -> bytes:
-        """Nothing checks these bytes, because the checksum covers the whole record."""
-        with closing(self._disk.open_file(self.name, is_cached=False)) as file:
-            optimizer_offset = file.get_size() - self._part_sizes[1]
-            data = file.read(max(0, optimizer_offset) + start, stop - start)
-        if optimizer_offset < self._part_sizes[0] or len(data) != stop - start:
-            raise DamagedRecordError(f"{self.name} is truncated")
-        return data
+    def open_parts(self) -> SnapshotParts:
+        return SnapshotParts(self._disk.open_file(self.name, is_cached=False), self._part_sizes)
 
     def verify_state(self) -> StripeCommit:
         """Raise `DamagedRecordError` unless the state has the digests of the stored commit."""

@@ -167,7 +167,7 @@ class StateStore:
             ]
             await asyncio.to_thread(self._stripe.delta_codec.accumulate, deltas, draft.weights, -1)
         targets = None, draft.optimizer.data
-        await asyncio.to_thread(self._get_file(keys[-1]).read_state, targets)
+        await asyncio.to_thread(self.get_file(keys[-1]).read_state, targets)
         return await store.load_commit(keys[-1].round_number), draft
 
     def clear_cache(self) -> None:
@@ -191,6 +191,10 @@ class StateStore:
     def list_snapshots(self) -> list[SnapshotKey]:
         """Return the snapshots of the current lineage, oldest first."""
         return sorted(key for key in self._snapshots if not self._store.ledger.is_abandoned(key))
+
+    def get_file(self, key: SnapshotKey) -> SnapshotFile:
+        name = f"{self._directory}/{key.round_number:010}-{key.seal_index}.state"
+        return SnapshotFile(self._store.disk, name, self._stripe)
 
     def get_snapshot_round(self) -> int:
         """Return the round from which a restart would replay."""
@@ -237,15 +241,9 @@ class StateStore:
     async def check_snapshot(self, key: SnapshotKey) -> None:
         """Like `load_snapshot`, without the memory of a state."""
         with suppress(DamagedRecordError):
-            if await self._matches_ledger(
-                await asyncio.to_thread(self._get_file(key).verify_state)
-            ):
+            if await self._matches_ledger(await asyncio.to_thread(self.get_file(key).verify_state)):
                 return
         await self._discard_damaged(key)
-
-    async def read_optimizer_range(self, key: SnapshotKey, start: int, stop: int) -> bytes:
-        """Return unverified bytes of a snapshot, or raise `StorageError`."""
-        return await asyncio.to_thread(self._get_file(key).read_optimizer_range, start, stop)
 
     async def reconcile_snapshots(self) -> None:
         current = self.list_snapshots()
@@ -265,7 +263,7 @@ class StateStore:
         key = SnapshotKey(held.round_number, held.commit.seal_index)
         async with self._write_lock:
             if key not in self._snapshots:
-                write_state = self._get_file(key).write_state
+                write_state = self.get_file(key).write_state
                 await asyncio.to_thread(write_state, held.commit, held.state.to_buffers())
                 self._snapshots.add(key)
         self._store.changes.notify()
@@ -298,10 +296,6 @@ class StateStore:
             or self._store.archive is not None
         )
 
-    def _get_file(self, key: SnapshotKey) -> SnapshotFile:
-        name = f"{self._directory}/{key.round_number:010}-{key.seal_index}.state"
-        return SnapshotFile(self._store.disk, name, self._stripe)
-
     async def _discard_damaged(self, key: SnapshotKey) -> None:
         if key in self.list_snapshots():
             self._store.damage_count += 1
@@ -310,7 +304,7 @@ class StateStore:
 
     async def _delete_snapshot(self, key: SnapshotKey) -> None:
         self._snapshots.discard(key)
-        await asyncio.to_thread(self._store.disk.delete_file, self._get_file(key).name)
+        await asyncio.to_thread(self._store.disk.delete_file, self.get_file(key).name)
 
     def _read_snapshot(self, key: SnapshotKey) -> HeldState:
         stripe = self._stripe
@@ -318,7 +312,7 @@ class StateStore:
             allocate_array(stripe.parameter_count, np.int32),
             allocate_array(stripe.state_bytes - stripe.weights_bytes, np.uint8),
         )
-        commit = self._get_file(key).read_state(draft.to_buffers())
+        commit = self.get_file(key).read_state(draft.to_buffers())
         return HeldState(commit, draft.to_state())
 
     def _create_initial_state(self) -> HeldState:
