@@ -39,9 +39,9 @@ class AbandonedUploadCollector:
             if rounds.holds(number, digest)
         }
         if digests:
-            items = *round_.iterate_contributions(), *round_.struck.values()
             digests.difference_update(
-                (item.header.update_digest for item in items),
+                (header.body.update_digest for header in round_.list_signed_headers()),
+                (item.header.update_digest for item in round_.struck.values()),
                 (item.header.body.update_digest for item in self._pending.updates.values()),
                 rounds.list_arrivals(number, round_.base_digest),
             )
