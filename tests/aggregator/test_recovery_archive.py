@@ -162,3 +162,17 @@ async def test_another_history_neither_replaces_nor_extends_the_archived_one():
     await asyncio.sleep(60)
     assert await read_entries(cluster) == expected
     assert "archive_conflict" in cluster.list_problems(0)
+
+
+@run_simulated
+async def test_a_snapshot_that_is_damaged_on_the_disk_gets_no_record():
+    cluster = await Cluster(4, 8192, archive=create_archive(), scrub_interval_ms=10**9).start()
+    with cluster.archive.fail_requests(Random(0)):
+        await run_rounds(cluster, 1)
+        image = cluster.disks[0].copy_image()
+        (name,) = cluster.list_files(0, ".state")
+        image[name] = image[name][:-9] + bytes([~image[name][-9] & 255]) + image[name][-8:]
+        cluster.disks[0].restore_image(image)
+    await asyncio.sleep(120)
+    assert cluster.get_metric(0, "damaged_files_total") == 1
+    await check_recovery(cluster)

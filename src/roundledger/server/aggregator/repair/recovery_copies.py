@@ -6,7 +6,7 @@ Nothing waits for these copies. See journal/recovery-from-the-archive.md.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
@@ -36,10 +36,11 @@ from roundledger.server.aggregator.store.recovery_archive import (
     RecoveryObjects,
     get_span_start,
 )
-from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.states import SnapshotKey, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, RECOVERABLE_ERRORS
 from roundledger.server.problems import ProblemRegistry
+from roundledger.storage.disk import DamagedRecordError
 
 ValueT = TypeVar("ValueT")
 
@@ -212,7 +213,8 @@ class StateCopier:
         pacer: BulkPacer,
         memory_lock: asyncio.Lock,
     ) -> None:
-        """With `memory_lock`, a process holds the copied state of one stripe at a time."""
+        """With `memory_lock`, a process copies the state of one stripe at a time."""
+        self._store = store
         self._stripe = store.stripe
         self._states = states
         self._objects = objects
@@ -231,7 +233,7 @@ class StateCopier:
             round_number = self._states.get_final_snapshot_round()
             window, offset = divmod(round_number, WINDOW_ROUND_COUNT)
             share = WINDOW_ROUND_COUNT // len(self._peers.member_names)
-            rank = self._peers.get_rank(window)
+            rank = self._peers.get_rank(window + self._stripe.index)
             is_checked = window == checked_window and get_monotonic_ms() < next_check_ms
             if round_number and offset >= rank * share and not is_checked:
                 await asyncio.sleep(rank * TAKEOVER_DELAY_MS / 1000)
@@ -252,11 +254,18 @@ class StateCopier:
         async with self._memory_lock:
             await self._pacer.wait_for_distribution()
             number = self._states.get_final_snapshot_round()
-            keys = self._states.list_snapshots()
-            for key in (key for key in keys if key.round_number == number):
-                async with self._pacer.schedule_bulk_step():
-                    held = await self._states.load_snapshot(key)
-                if held:
-                    await objects.write_state(index, window, held)
+            for key in self._states.list_snapshots():
+                if key.round_number == number:
+                    await self._write_snapshot(key, window)
                     return True
         raise UnavailableError(f"{self._stripe.directory} has no snapshot of a final round")
+
+    async def _write_snapshot(self, key: SnapshotKey, window: int) -> None:
+        """The open file outlasts its deletion. The commit's digests verify what is read."""
+        commit = await self._store.load_commit(key.round_number)
+        try:
+            with closing(await asyncio.to_thread(self._states.get_file(key).open_parts)) as parts:
+                await self._objects.write_state(self._stripe, window, commit, parts.read_range)
+        except (DamagedRecordError, VerificationError):
+            await self._states.check_snapshot(key)
+            raise

@@ -12,14 +12,15 @@ from random import Random
 
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.checkpoints import Checkpoint
-from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import MEBIBYTE, Buffer, Positive, Record
+from roundledger.protocol.digests import Digest, create_hasher, hash_object
+from roundledger.protocol.encoding import MEBIBYTE, Positive, Record
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.schedule import Schedule
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import (
+    MAX_CONCURRENT_OBJECTS,
     Archive,
     ArchiveClient,
     OfflineContext,
@@ -34,7 +35,7 @@ from roundledger.server.aggregator.store.archived_rounds import (
 )
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.states import HeldState
-from roundledger.server.aggregator.stripe import Stripe, StripeCommit, split_buffer
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import (
@@ -54,6 +55,8 @@ _STATE_RECORD_NAME = "commit"
 
 # Returns the amended schedules that apply to a round.
 _ScheduleSource = Callable[[int], Sequence[Schedule]]
+# Takes 0 for a state's weights or 1 for its optimizer state, a start and a stop. It may block.
+PartReader = Callable[[int, int, int], bytes]
 
 
 class LedgerSegment(Record, frozen=True):
@@ -120,22 +123,34 @@ class RecoveryObjects:
                     return False
         return True
 
-    async def write_state(self, stripe_index: int, window: int, held: HeldState) -> None:
-        async def write_part(part_index: int, data: Buffer) -> tuple[Digest, ...]:
-            blocks = split_buffer(data, ARCHIVE_BLOCK_BYTES)
-            keys = self._list_block_keys(stripe_index, window, part_index, len(blocks))
+    async def write_state(
+        self, stripe: Stripe, window: int, commit: StripeCommit, read_part: PartReader
+    ) -> None:
+        """Raise `VerificationError`, and write no record, unless the state has those digests."""
 
-            async def write_block(index: int) -> Digest:
-                return (
-                    await self.client.ensure_object(keys[index], bytes(blocks[index]))
-                ).summary.digest
+        async def write_part(part_index: int, byte_count: int) -> tuple[Digest, ...]:
+            hasher, digests = create_hasher("object"), list[Digest]()
+            count, size = -(-byte_count // ARCHIVE_BLOCK_BYTES), ARCHIVE_BLOCK_BYTES
+            keys = self._list_block_keys(stripe.index, window, part_index, count)
 
-            return tuple(await map_objects(write_block, range(len(blocks))))
+            def read_block(index: int) -> tuple[str, bytes]:
+                data = read_part(part_index, index * size, min(byte_count, (index + 1) * size))
+                hasher.update(data)
+                return keys[index], data
 
-        weights, optimizer = held.state.to_buffers()
-        digests = await write_part(0, weights), await write_part(1, optimizer)
-        key = self._format_state_key(stripe_index, window, _STATE_RECORD_NAME)
-        await self.client.write_object(key, encode_checked(StateRecord(held.commit, digests)))
+            for start in range(0, count, MAX_CONCURRENT_OBJECTS):
+                indexes = range(count)[start : start + MAX_CONCURRENT_OBJECTS]
+                blocks = await asyncio.to_thread(list, map(read_block, indexes))
+                infos = await map_objects(lambda item: self.client.ensure_object(*item), blocks)
+                digests += (info.summary.digest for info in infos)
+            if hasher.digest() != commit.state_digests[part_index]:
+                raise VerificationError(f"the snapshot of round {commit.round_number} is damaged")
+            return tuple(digests)
+
+        optimizer_bytes = stripe.state_bytes - stripe.weights_bytes
+        digests = await write_part(0, stripe.weights_bytes), await write_part(1, optimizer_bytes)
+        key = self._format_state_key(stripe.index, window, _STATE_RECORD_NAME)
+        await self.client.write_object(key, encode_checked(StateRecord(commit, digests)))
 
     async def delete_state(self, stripe: Stripe, window: int) -> None:
         """The first block goes last, because it shows that something of the window is left."""
