@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.audits.duties import find_latest_passes, list_reassigned_audits
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.ledger.table.layout import RowSet
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.manifest import MILLION
 
@@ -32,11 +32,7 @@ def list_last_audits(state: LedgerState) -> list[SignedHeader]:
         return []
     rows = state.table.list_members(RowSet.REQUIRED)
     rows = rows[state.table.contributions["round_number"][rows] == round_.round_number]
-    return [audit.signed_header for audit in _iterate_audits(state, rows)]
-
-
-def _iterate_audits(state: LedgerState, rows: Integers) -> Iterator[Audit]:
-    return map(state.audits.get_audit, state.table.list_ids(rows))
+    return [state.audits.get_audit(key).signed_header for key in state.table.list_ids(rows)]
 
 
 def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
@@ -49,11 +45,7 @@ def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
     min_late_count = max(
         MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
     )
-    rows, columns = state.table.list_members(RowSet.PENDING), state.table.contributions
-    assignment_counts = columns["stop"][rows] - columns["start"][rows]
-    for audit in _iterate_audits(state, rows[assignment_counts >= min_late_count]):
-        if len(audit.assignees or audit.assignments) < min_late_count:
-            continue
+    for audit in list_reassigned_audits(state, min_late_count):
         late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
         # In version 1, an audit that every live auditor has had is reassigned as soon as it is due.
         is_circulating = len(audit.assignees) >= len(state.audits.capacities)
@@ -61,19 +53,9 @@ def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
         late_indexes += audit.assignees[: None if is_late else -1]
         if not audit.is_required or len(set(late_indexes)) < min_late_count:
             continue
-        pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids
+        pass_ids = find_latest_passes(state) if pass_ids is None else pass_ids
         active_count = sum(
             pass_ids.get(index, 0) > audit.contribution_id for index in set(late_indexes)
         )
         if active_count >= MIN_SKIPPING_AUDITORS:
             yield audit.signed_header
-
-
-def _find_latest_passes(state: LedgerState) -> dict[int, int]:
-    """Return the highest contribution id that each auditor has passed in the non-final rounds."""
-    pass_ids: dict[int, int] = {}
-    for round_ in state.rounds.values():
-        for contribution in round_.iterate_contributions():
-            for index in contribution.audits.auditor_indexes:
-                pass_ids[index] = max(pass_ids.get(index, 0), contribution.contribution_id)
-    return pass_ids
