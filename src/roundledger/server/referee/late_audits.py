@@ -6,6 +6,7 @@ from roundledger.ledger.audits.duties import find_latest_passes, list_reassigned
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import RowSet
 from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.identifiers import ContributionId, ParticipantIndex
 from roundledger.protocol.manifest import MILLION
 
 # A skipped audit has timed out at its auditor and all three replacements, if that many exist.
@@ -41,7 +42,7 @@ def iterate_skipped_audits(state: LedgerState) -> Iterator[SignedHeader]:
     The program may raise on such a slot, and then no reassignment helps. Auditors that have
     paused pass nothing, so their work does not reach the referee.
     """
-    pass_ids: dict[int, int] | None = None
+    pass_ids: dict[ParticipantIndex, ContributionId] | None = None
     min_late_count = max(
         MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
     )
