@@ -2,10 +2,12 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.planning.audits import base
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation, reads
 from roundledger.protocol.api.common import Read
@@ -105,6 +107,26 @@ async def test_polls_and_passes_are_not_relayed(cluster, name):
     assert entries.RecordPasses(tuple(item.audit_pass for item in passes)) in commands
     assert reply.position.log_index > duties.position.log_index
     assert cluster.call_counts[endpoints.RELAY_REQUEST] == 0
+
+
+@simulate_gateways
+async def test_passes_of_all_gateways_and_replicas_share_one_entry(cluster, name):
+    for _ in range(3):
+        await cluster.commit_round()
+    audits = await cluster.wait_for_audits()
+    commands, other_name = cluster.record_commands(), cluster.list_follower_names()[1]
+
+    async def submit_pass(task, name, index):
+        request = participation.PassesRequest((cluster.build_pass(task),))
+        await cluster.call_gateway(name, participation.SUBMIT_PASSES, request, index)
+
+    with (
+        patch.object(base, "MIN_BATCHING_HOST_COUNT", 1),
+        patch.object(base, "compute_batching_ms"),
+    ):
+        base.compute_batching_ms.return_value = 300
+        await asyncio.gather(*map(submit_pass, audits, (name, name, other_name), (0, 1, 0)))
+    assert [len(item.passes) for item in commands if type(item) is entries.RecordPasses] == [3]
 
 
 @simulate_gateways

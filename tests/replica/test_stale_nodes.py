@@ -20,6 +20,7 @@ from roundledger.protocol.replies import (
 )
 from roundledger.server.replica import peer_api, request_checks
 from roundledger.server.replica.api import cosigning, ledger_notices
+from roundledger.server.replica.api.pass_batches import Stage
 from roundledger.server.replica.leader import driver
 from roundledger.server.replica.peer_api import PassBatch
 from tests.replica.cluster import simulate
@@ -151,7 +152,7 @@ async def test_unsigned_or_changed_requests_log_nothing(cluster):
     # These two changed after the checks at their arrival.
     force_setattr(batch := PassBatch((presented.audit_pass,)), "passes", (unsigned.audit_pass,))
     with pytest.raises(UnavailableError, match="PassBatch fails its checksum"):
-        await leader._passes.record_passes(batch)
+        await leader._merger.record_passes(batch, Stage.FROM_CLIENT)
     force_setattr(request := nodes.ProposeRequest(entries.Tick()), "command", SCREENS)
     with pytest.raises(UnavailableError, match="fails its checksum"):
         await leader._leader.propose(request)

@@ -43,6 +43,7 @@ from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_see
 PROGRESS_TIMEOUT_MS = 90_000
 POLL_INTERVAL_MS = 100
 RESTART_DELAY_MS = 200
+BATCH_LIMIT_NAME = "planning.audits.base:KEYS_PER_BATCH_MS"
 
 logger = logging.getLogger(__name__)
 
@@ -131,6 +132,8 @@ class Simulation(SimulatedCluster):
             with patch("time.time", self.loop.get_wall_time), ExitStack() as stack:
                 for target in self.configuration.reduced_limits:
                     stack.enter_context(_reduce_limit(target))
+                if self.gateways:  # A few auditors' passes then take the stages of a large fleet.
+                    stack.enter_context(replace_attribute(BATCH_LIMIT_NAME, lambda _: 1))
                 self.loop.run(run_to_end())
         except ExceptionGroup as errors:
             raise _find_first_error(errors) from None

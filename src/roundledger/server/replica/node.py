@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
@@ -13,6 +14,7 @@ from roundledger.protocol.api.invites import GET_INVITE
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.draws import RequestRechecks
+from roundledger.protocol.entries import RecordPasses
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
@@ -31,6 +33,7 @@ from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
+from roundledger.server.replica.api.pass_batches import PassMerger, Stage
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
 from roundledger.server.replica.api.progress import RankingService
@@ -128,9 +131,9 @@ class Replica:
         )
         deltas = AttachedDeltas(context)
         self._duties = DutyService(applier, self._liveness, deltas)
-        self._passes = PassService(
-            applier, signatures, partial(cluster.call_leader, peer_api.LEADER_PROPOSE)
-        )
+        self._merger = PassMerger(applier, partial(cluster.call_leader, peer_api.LEADER_PROPOSE))
+        self._leader_merger = PassMerger(applier, self._propose_here)
+        self._passes = PassService(applier, signatures, self._merger)
         self._batches = ProposalBatches(cluster, self.service)
         self._writes = WriteService(
             run, cluster, applier, signatures, history, final_rounds, voided, self._batches
@@ -152,7 +155,7 @@ class Replica:
         self._feed = FeedService(cluster, applier, checker, self._liveness)
         self.gateway_backend = GatewayBackend(
             *(self.service, cluster, applier, checker),
-            *(self._liveness, self._feed, self._passes, deltas),
+            *(self._liveness, self._feed, self._merger, deltas),
         )
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
@@ -184,7 +187,8 @@ class Replica:
                 self._leader.run,
                 partial(self._duties.run, self.log.is_available, self._cluster.role_changes),
                 self._feed.run,
-                self._passes.run,
+                self._merger.run,
+                self._leader_merger.run,
                 self._batches.run,
                 self.gateway_backend.run,
                 self._rechecks.run,
@@ -272,6 +276,11 @@ class Replica:
                 listener(self.state)
 
     async def _propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        if isinstance(request.command, RecordPasses) and compute_batch_interval_ms(self.state):
+            return await self._leader_merger.answer_proposal(request, Stage.FROM_REPLICA)
+        return await self._propose_here(request)
+
+    async def _propose_here(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         # A follower proposes only to a ledger that contains its anchor.
         is_from_follower = type(request.command) in PROPOSER_ROLES.keys() - {RequestRechecks}
         if self.log.is_leader and not is_from_follower:

@@ -2,19 +2,18 @@
 
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
-from roundledger.protocol.checksums import CheckedReply, verify_checksum
+from roundledger.protocol.checksums import CheckedReply
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.entries import RecordPasses
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service, caller_address, caller_node_name
 from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.feed import FeedService
-from roundledger.server.replica.api.passes import PassService
+from roundledger.server.replica.api.pass_batches import PassMerger, Stage
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.replica.peer_api import PassBatch, StoredBytesReply
+from roundledger.server.replica.peer_api import StoredBytesReply
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
@@ -29,7 +28,7 @@ class GatewayBackend:
         checker: StateChecker,
         liveness: LivenessReporter,
         feed: FeedService,
-        passes: PassService,
+        passes: PassMerger,
         deltas: AttachedDeltas,
     ) -> None:
         self._public_service = public_service
@@ -114,14 +113,10 @@ class GatewayBackend:
         return endpoints.DeltasReply(self._deltas.digests, self._deltas.deltas)
 
     async def _record_passes(self, request: ProposeRequest) -> ProposeReply:
-        if not isinstance(request.command, RecordPasses):
-            raise InvalidRequestError(f"a gateway may not propose {type(request.command).__name__}")
-        batch = PassBatch(request.command.passes)
-        verify_checksum(request)
         self._cluster.forks.require_activity(Activity.ADVANCE)
-        await self._passes.record_passes(batch)
+        reply = await self._passes.answer_proposal(request, Stage.FROM_GATEWAY)
         self._cluster.forks.require_activity(Activity.ADVANCE)
-        return ProposeReply(self._state.position, None)
+        return reply
 
     async def answer_client(self, relayed: endpoints.RelayRequest) -> endpoints.RelayReply:
         binding = self._public_service.bindings.get(relayed.endpoint_name)

@@ -15,6 +15,7 @@ from roundledger.protocol.rpc import CheckedTransport, Endpoint, Service, Transp
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.api.attached_deltas import DeltaCache
 from roundledger.server.replica.api.duties import DutyService
+from roundledger.server.replica.api.pass_batches import PassMerger
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.gateway.mirror import RETRY_DELAY_MS, LedgerMirror
@@ -74,14 +75,14 @@ class Gateway:
         mirror = LedgerMirror(state, self._transport, self.replica_name, self._settings)
         polls, deltas = _RelayedPolls(self, mirror), _RelayedDeltas(self, self._run)
         duties = self._duties = DutyService(mirror, polls, deltas)
-        propose = partial(self.call_replica, endpoints.RECORD_PASSES)
-        passes = PassService(mirror, SignatureCache(self._run, state), propose)
+        merger = PassMerger(mirror, partial(self.call_replica, endpoints.RECORD_PASSES))
+        passes = PassService(mirror, SignatureCache(self._run, state), merger)
         self._local_service.bind(POLL_DUTIES, duties.poll_duties)
         passes.bind_endpoints(self._local_service)
         self.mirror, self._limiters = mirror, [duties.limiter, passes.limiter]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(duties.run(mirror.is_available, mirror.changes))
-            tasks.create_task(passes.run())
+            tasks.create_task(merger.run())
             tasks.create_task(polls.send_reports())
             tasks.create_task(mirror.run(polls.has_polls))
 
