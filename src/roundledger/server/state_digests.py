@@ -1,11 +1,7 @@
 """Checks a copy of the ledger state against the digests that a replica publishes."""
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.ledger.snapshots import (
-    compute_layout_digest,
-    encode_canonical_state,
-    hash_encoded_state,
-)
+from roundledger.ledger.snapshots import compute_layout_digest, hash_state
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.nodes import RECHECK_INTERVAL_MS, StateCheck
 from roundledger.protocol.digests import Digest
@@ -23,7 +19,7 @@ class StateDigests:
         self._hashed_ms = 0
 
     def hash_state(self, state: LedgerState, applied_index: int) -> None:
-        self._digests.put(applied_index, hash_encoded_state(encode_canonical_state(state)))
+        self._digests.put(applied_index, hash_state(state))
         self._hashed_ms = get_monotonic_ms()
 
     def contradicts(self, check: StateCheck, state: LedgerState, applied_index: int) -> bool:

@@ -65,7 +65,13 @@ class DutyVersions:
             case entries.AppointSubstitutes(_, appointments):
                 return [appointment.substitute_index for appointment in appointments]
             case entries.Accept(signed_headers):
-                return [i for signed in signed_headers for i in self._list_released(signed.body)]
+                is_only_round = state.open_round is state.current_round
+                return [
+                    index
+                    for signed in signed_headers
+                    for index in self._list_slot_executors(signed.body)
+                    if not (is_only_round and index == signed.body.executor_index)
+                ]
             case (
                 entries.OpenDispute()
                 | entries.RecordVerdict()
@@ -87,16 +93,11 @@ class DutyVersions:
             case _:
                 return list_tasked_auditors(state, command)
 
-    def _list_released(self, header: Header) -> list[ParticipantIndex]:
-        """Return who can stop working on the slot of `header`, or turn to another open round."""
-        round_, host_index = (
-            self._state.rounds.get(header.slot.round_number),
-            header.slot.host_index,
-        )
-        indexes = [host_index, *round_.substitutions.get(host_index, ())] if round_ else []
-        if self._state.open_round is self._state.current_round:
-            return [index for index in indexes if index != header.executor_index]
-        return indexes
+    def _list_slot_executors(self, header: Header) -> tuple[ParticipantIndex, ...]:
+        """They can stop working on the slot of `header`, or turn to another open round."""
+        host_index = header.slot.host_index
+        round_ = self._state.rounds.get(header.slot.round_number)
+        return (host_index, *round_.substitutions.get(host_index, ())) if round_ else ()
 
     def _list_reopened(self) -> list[ParticipantIndex]:
         """Return the executors of the slots that a rollback has emptied in open rounds."""
