@@ -20,8 +20,12 @@ A displaced Llama execution keeps its weights and both moments, 13.8 GiB at 1.2 
 
 A dispute's trace needs about seven times the weights. A client without that memory stays silent, and the referee re-executes, which it does for a real model anyway.
 
+The last row later proved too weak. With contributions of 6 s in rounds of 10 s, a simulated host restarted one audit in each of ten rounds and finished none.
+An execution that has lost its progress once now keeps the device, and that audit ends within three rounds. The host's own update starts late once.
+
 ## Key files
 
 Kubernetes' `fsGroup` gives a group of the process the owner's permissions on every file, at each mount. Changing the mode back could lock
 out the next pod, which may have another user id. Accepting any group permission would also accept a key that was copied with a umask of 027. Only
 the volume's pattern is accepted: equal bits for the owner and for a group of the process, and none for others.
+That also matched a desktop's umask of 007 with a shared group such as `users`, so the group must have no other account in the machine's databases.

@@ -1,12 +1,16 @@
 """A contribution on several threads has the digests of one thread."""
 
 import threading
+from unittest.mock import Mock
 
 import pytest
+import torch
 
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.llama import cpu, placement
-from roundledger.training.registry import load_program
+from roundledger.training.llama.program import LlamaProgram
+from roundledger.training.llama.reference.arithmetic import multiply_integers
+from roundledger.training.registry import compute_known_answer, load_program
 from roundledger.training.self_test import compute_program_digest
 from tests.integration.llama.support import (
     IRREGULAR_SETTINGS,
@@ -50,3 +54,17 @@ def test_operations_of_a_dispute_run_on_several_threads(monkeypatch):
 def test_invalid_thread_count_is_refused(device):
     with pytest.raises(ConfigurationError, match="cpu:THREADS"):
         load_program(create_program().recipe, device)
+
+
+def test_a_cpu_without_vnni_multiplies_exactly_in_float32(monkeypatch):
+    monkeypatch.setattr(cpu, "_is_int_mm_usable", cpu._is_int_mm_usable.__wrapped__)
+    monkeypatch.setattr(torch.cpu, "_is_vnni_supported", lambda: False)
+    monkeypatch.setattr(torch, "_int_mm", Mock(side_effect=AssertionError))
+    generator = torch.Generator().manual_seed(0)
+    left, right = (
+        torch.randint(-128, -120, (count, 3136), generator=generator, dtype=torch.int8)
+        for count in (64, cpu.PRODUCT_ROWS + 64)
+    )
+    left[0], right[0], right[1] = -128, -128, 127
+    assert torch.equal(cpu._multiply_limbs(left, right), multiply_integers(left, right))
+    assert compute_known_answer("llama") == LlamaProgram.KNOWN_ANSWER

@@ -23,6 +23,10 @@ from roundledger.training.llama.reference import arithmetic, layers, parameters
 from roundledger.training.values import Value, serialize_value
 
 CACHED_ELEMENTS = 2**16
+# Any sum of this many products of int8 values is at most 2 ** 24, and so exact in float32.
+EXACT_FLOAT_TERMS = 1024
+# Such a product converts this many rows of its right operand at a time.
+PRODUCT_ROWS = 2048
 
 
 @jit
@@ -140,16 +144,25 @@ def apply_adam(
 
 
 @cache
-def _is_int_mm_exact() -> bool:
-    """Test `torch._int_mm` at its limit. oneDNN's kernels without VNNI saturate at 16 bits."""
+def _is_int_mm_usable() -> bool:
+    """Without AVX-512 VNNI, `torch._int_mm` is a scalar loop, or saturates at 16 bits in oneDNN."""
     matrix = torch.full((BLOCK_SIZE, BLOCK_SIZE), 127, dtype=torch.int8)
-    return bool((torch._int_mm(matrix, matrix.T) == BLOCK_SIZE * 127**2).all())
+    is_fast = torch.cpu._is_vnni_supported() and torch.backends.mkldnn.is_available()
+    return bool(is_fast and (torch._int_mm(matrix, matrix.T) == BLOCK_SIZE * 127**2).all())
 
 
 def _multiply_limbs(left: Tensor, right: Tensor) -> Tensor:
-    if _is_int_mm_exact():
+    if _is_int_mm_usable():
         return torch._int_mm(left, right.T)
-    return arithmetic.multiply_integers(left, right)
+    result = torch.zeros((len(left), len(right)), dtype=torch.int32)
+    for start in range(0, left.shape[1], EXACT_FLOAT_TERMS):
+        terms = slice(start, start + EXACT_FLOAT_TERMS)
+        left_part = left[:, terms].float()
+        for rows, target in zip(
+            right.split(PRODUCT_ROWS), result.split(PRODUCT_ROWS, 1), strict=True
+        ):
+            target += (left_part @ rows[:, terms].float().T).int()
+    return result
 
 
 class VectorHasher:
