@@ -526,3 +526,8 @@ def test_lineage_check_fires_if_all_hosts_computed_wrongly(source):
     faulty_program = corrupt_operation(program, 0, 0)
     with patch("roundledger.training.sequential.load_program", return_value=faulty_program):
         assert [item.check for item in check_history(source)] == [Check.CLEAN_LINEAGE]
+
+
+def test_export_of_a_large_history_is_checked_in_another_process(source, tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.harness.checker.history_check.MIN_PARALLEL_LEDGER_BYTES", 0)
+    require_violations(source, tmp_path, Check.REPLAY, CASES[Check.REPLAY][1:])

@@ -15,6 +15,7 @@ from roundledger.harness.checker.rounds import RoundAttempt
 from roundledger.harness.checker.timeline import Member, State, Timeline
 from roundledger.harness.checker.verdicts import VerdictRules, is_proved_false
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
+from roundledger.harness.loadtest.history import Summary
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
@@ -22,6 +23,7 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, InviteHolder
 from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
+from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.orders import Order, Probation
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
@@ -293,3 +295,15 @@ class LedgerInterpreter:
                 self._log.add_violation(Check.HONEST_NOT_CONVICTED, message)
         self._audits.void_passes(offenders)
         self._rollbacks.strike_keys(offenders, self._log_index)
+
+
+def interpret_ledger(
+    summary: Summary, ledger: Iterable[tuple[bytes, Decision]], log: ViolationLog
+) -> Timeline:
+    timeline = Timeline(verify_manifest(summary.manifest, summary.manifest.body.owner_key))
+    honest_indexes = {item.participant_index for item in summary.participants if item.is_honest}
+    truth = GroundTruth(honest_indexes, frozenset(summary.fake_headers).__contains__)
+    interpreter = LedgerInterpreter(timeline, truth, log)
+    for encoded_entry, decision in ledger:
+        interpreter.apply_entry(encoded_entry, decision)
+    return timeline

@@ -11,7 +11,7 @@ from roundledger.harness.checker.violations import (
     require_fields,
 )
 from roundledger.protocol.api import browsing
-from roundledger.protocol.api.reads import ParticipantReply, Status
+from roundledger.protocol.api.reads import ParticipantReply
 from roundledger.protocol.history import Conviction
 
 
@@ -37,22 +37,21 @@ def check_conviction(timeline: Timeline, conviction: Conviction) -> None:
         raise ViolationError(Check.CONVICTION_EVIDENCE, message)
 
 
-def check_participant_counts(timeline: Timeline, status: Status, log_index: int) -> None:
+def count_active_roles(timeline: Timeline, log_index: int) -> dict[str, int]:
+    """Return the fields of a status that count hosts and auditors."""
     barred = {*timeline.states[log_index].terms.revocations, *timeline.list_convicted(log_index)}
     active = {
         index: member
         for index, member in timeline.members.items()
         if member.enroll_index <= log_index and index not in barred
     }
-    require_fields(
-        Check.SINGLE_STATE,
-        status,
-        host_count=sum(member.is_host for member in active.values()),
-        auditor_count=sum(
+    return {
+        "host_count": sum(member.is_host for member in active.values()),
+        "auditor_count": sum(
             member.is_auditor and not timeline.is_on_probation(index, log_index)
             for index, member in active.items()
         ),
-    )
+    }
 
 
 def check_round_slots(

@@ -1,6 +1,6 @@
 """Compares each ledger reply with the timeline at the one log index that the reply names."""
 
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from typing import Any
 
 from roundledger.harness.checker import participants
@@ -31,6 +31,7 @@ MAX_CACHED_CERTIFICATES = 4096
 class ReadChecker:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
+        self._count_active_roles = cache(partial(participants.count_active_roles, timeline))
         self._count_passed_slots = cache(RoundAttempt.count_passed_slots)
         self.verify_certificate = lru_cache(MAX_CACHED_CERTIFICATES)(self._verify_certificate)
 
@@ -124,7 +125,7 @@ class ReadChecker:
             advisory_count=len(self._timeline.list_advisories(log_index)),
             time_ms=state.time_ms,
         )
-        participants.check_participant_counts(self._timeline, status, log_index)
+        require_fields(Check.SINGLE_STATE, status, **self._count_active_roles(log_index))
         history_bound = self._timeline.run.manifest.policy.history_bound
         is_delayed = state.terms.is_paused or status.non_final_round_count >= history_bound
         is_idle = status.head_round == state.last_opened_round != state.terms.last_round
