@@ -39,7 +39,7 @@ class Draws(ABC):
     def describe_missing_audits(self, attempt: RoundAttempt, log_index: int) -> Iterator[str]:
         for accepted in self._required[attempt.round_number]:
             executor_index, host = accepted.header.executor_index, accepted.header.slot.host_index
-            if accepted.header in self._timeline.judged_headers:
+            if accepted.is_presumed_false or accepted.header in self._timeline.judged_headers:
                 continue
             if not accepted.auditors:
                 # A conviction ends a first audit, and no pardon brings the contribution back.
