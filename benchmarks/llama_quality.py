@@ -15,11 +15,10 @@ from benchmarks.llama_models import compute_bfloat16_gradients, create_parameter
 from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_result
 from roundledger.network.runtime import count_usable_cores
-from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import Execution
 from roundledger.training.llama import model
-from roundledger.training.llama.fused import compute_update, load_weights
+from roundledger.training.llama.fused import encode_update, load_weights
 from roundledger.training.llama.runtime import load_backend
 from roundledger.training.llama.windows import parse_windows, select_windows
 from roundledger.training.registry import build_recipe
@@ -41,10 +40,8 @@ def execute_in_bfloat16(run: SequentialRun, dataset: WholeDataset, host_index: i
         gradients = [parameter.grad for parameter in parameters.values()]
         backend.apply_adam(state, gradients, torch.ones(1), model.get_step_size(dimensions, index))
     scale = model.UPDATE_UNITS / dimensions.learning_rate
-    update = compute_update("cpu", state.weights.numpy(), 0, base, scale)
-    return Execution(
-        (create_codec(recipe.update_codec).encode(update, recipe.norm_cap),), (), b"", ()
-    )
+    payload = encode_update("cpu", state.weights.numpy(), 0, base, scale, recipe)
+    return Execution((payload,), (), b"", ())
 
 
 def measure_loss(host_count: int, round_count: int, is_exact: bool, seed: int) -> float:

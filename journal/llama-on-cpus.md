@@ -24,3 +24,5 @@ loop. That passes the test of exactness, and most desktop processors lack that e
 | `_int_mm` without it | 1.8 |
 | float64, which the reference uses | 41 |
 | float32 in blocks of 1,024 terms, whose sums stay within 2^24 | 73. Chosen for such processors |
+
+With oneDNN disabled on the Xeon, two steps of 128 tokens took 147 s before and 31 s after, with equal digests. Their products took 127 and 7 s.

@@ -113,9 +113,3 @@ def encode_update(
             )
             for bounds in _iterate_transfers(len(base))
         )
-
-
-def compute_update(device: str, trained: Value, start: int, base: Value, scale: float) -> Value:
-    """Return the update that `encode_update` encodes."""
-    arguments = convert_to_tensor(trained[start : start + len(base)]), convert_to_tensor(base)
-    return convert_to_array(load_backend(device).compute_update(*arguments, scale))
