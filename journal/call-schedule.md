@@ -15,3 +15,7 @@ and it knew the endpoints of `export`. The ledger follower and an aggregator's g
 **Check.** The tests of failover times, hedges and timeouts passed with only renamed calls, and so did 28 simulator seeds.
 One behaviour changed on purpose: a download of weights or updates that still moves is no longer requested from a second node, because a full node now [slows it down](link-priorities.md) deliberately.
 The cost is that a slow aggregator can delay the last range of such a download; a delta is still hedged.
+
+**Every node silent.** A call kept one attempt per node until its stall timeout, so a volunteer waited up to 20 s after an outage that no keepalive probe reveals: behind a proxy, and in the simulator.
+A call that never gives up now repeats its younger attempts in turn, after 3 s or 16 hedge delays, and keeps the oldest. With long rounds or large fleets that is about the stall timeout, so an overloaded server gets no more requests.
+Uploads and downloads are not repeated. Before, simulated hosts returned 15.1 and 12.1 s after outages of 5 and 8 s; the test now requires under 10 s.

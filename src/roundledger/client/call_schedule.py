@@ -1,7 +1,7 @@
 """When one call asks which node, and when it gives up. Events go in, and attempts come out.
 
-It has no clock, task or socket. A slow attempt is never aborted in favour of a new one: under
-overload, that would discard queued work.
+It has no clock, task or socket. A call's oldest attempt is never aborted in favour of a new one:
+under overload, that would discard queued work.
 """
 
 import math
@@ -34,6 +34,9 @@ MAX_BUFFERED_CHUNKS = 8
 MAX_FAILED_PREPARATIONS = 2
 # After this many broken transfers, a node's bytes no longer postpone the retry timeout.
 MAX_BROKEN_TRANSFERS = 2
+# If every node is silent for the greater of these, their machines may have lost the requests.
+MIN_REPEAT_DELAY_MS = 3_000
+REPEAT_DELAY_HEDGES = 16
 
 
 class CallTiming(NamedTuple):
@@ -116,12 +119,14 @@ class CallSchedule:
     def find_next_attempt(self) -> tuple[str, float] | None:
         """Return a node and the time at which to call `start_attempt`, unless an event precedes."""
         if not self._idle_nodes:
-            return None
+            return self._find_repeated_attempt()
         node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__)
         return node_name, max(self._next_attempt_ms, self._idle_nodes[node_name])
 
     def start_attempt(self, node_name: str, now_ms: float) -> Attempt:
-        del self._idle_nodes[node_name]
+        """It replaces the node's attempt in flight, if there is one."""
+        self._idle_nodes.pop(node_name, None)
+        self._start_ms.pop(node_name, None)
         self._progress_ms = None
         # Not only once the hedge wins: the call may be cancelled, and others start meanwhile.
         for overdue_name in self._start_ms:
@@ -207,6 +212,16 @@ class CallSchedule:
         if reaction is not Reaction.SEARCH:
             self._back_off(error, now_ms)
             self._delay_node(node_name, error, now_ms)
+
+    def _find_repeated_attempt(self) -> tuple[str, float] | None:
+        """The oldest attempt stays, in case the nodes are only slow. The others repeat in turn."""
+        is_endless = self._timing.retry_timeout_ms is None
+        if not (is_endless and self.policy.repeats_silent_attempts and len(self._start_ms) > 1):
+            return None
+        names = list(self._start_ms)
+        silence_start_ms = max(self._start_ms[names[-1]], self._silence_start_ms)
+        delay_ms = max(MIN_REPEAT_DELAY_MS, REPEAT_DELAY_HEDGES * self._hedge_ms)
+        return names[1], silence_start_ms + delay_ms
 
     def _finish_attempt(self, node_name: str, error: Exception, now_ms: float) -> None:
         node, start_ms = self._nodes[node_name], self._start_ms.pop(node_name)

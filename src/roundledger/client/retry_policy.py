@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
 
-from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES
+from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, UPLOAD_STRIPE
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import (
     InProgressError,
@@ -38,6 +38,8 @@ class RetryPolicy:
     # One node may hold a wrong value, so these are final only from `refusal_count` nodes, or all.
     refusal_types: tuple[type[RequestError], ...] = ()
     refusal_count: int = 0
+    # Whether a request is cheap enough to send again while every node is silent.
+    repeats_silent_attempts: bool = False
 
     def classify_error(self, error: Exception) -> Reaction:
         if isinstance(error, InProgressError | QueuedError):
@@ -51,7 +53,8 @@ class RetryPolicy:
         return Reaction.RAISE
 
 
-_MESSAGE_POLICY = RetryPolicy()
+_MESSAGE_POLICY = RetryPolicy(repeats_silent_attempts=True)
+_UPLOAD_POLICY = RetryPolicy()
 _ROUND_OBJECT_POLICY = RetryPolicy(missing_fraction=0)
 # A node slows these down on purpose when its link is full, so a second copy would only add load.
 _BULK_OBJECT_POLICY = RetryPolicy(missing_fraction=0, hedges_slow_transfers=False)
@@ -61,7 +64,7 @@ _PRUNABLE_OBJECT_POLICY = RetryPolicy(missing_fraction=1 / 2, hedges_slow_transf
 
 def get_retry_policy(endpoint: Endpoint[Any, Any]) -> RetryPolicy:
     if not (endpoint.route and endpoint.route.immutable):
-        return _MESSAGE_POLICY
+        return _UPLOAD_POLICY if endpoint is UPLOAD_STRIPE else _MESSAGE_POLICY
     if endpoint in (GET_SUM, GET_UPDATES):
         return _PRUNABLE_OBJECT_POLICY
     return _ROUND_OBJECT_POLICY if endpoint.route.is_round_traffic else _BULK_OBJECT_POLICY

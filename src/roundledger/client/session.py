@@ -270,6 +270,8 @@ class _Call(Generic[RequestT, ReplyT]):
                 self._timer_due_ms = due_ms
                 self._timer = self._loop.call_later((due_ms - now_ms) / 1000, self._handle_timer)
                 return
+            if silent_task := self._tasks.get(node_name):
+                silent_task.cancel()
             attempt = self._schedule.start_attempt(node_name, now_ms)
             self._tasks[node_name] = self._loop.create_task(self._run_attempt(node_name, attempt))
 
