@@ -110,3 +110,12 @@ def test_clients_that_stop_reading_exclude_nobody(link):
         link.start_transfer(f"stalled-{index}", is_stalled=True)
     link.start_transfer("reader")
     assert link.measure_shares(5)["reader"] > 0.9
+
+
+def test_queued_download_is_answered_before_its_timeout_even_if_the_rate_is_unknown(link):
+    """Relays or repair can disturb every sample, so that the estimate neither grows nor falls."""
+    link.scheduler = LinkScheduler()
+    for index in range(100):
+        link.start_transfer(f"reader-{index}")
+    shares = link.measure_shares(10)
+    assert len(link.refusals) == 100 - len(shares) > 80

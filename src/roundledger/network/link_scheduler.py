@@ -38,6 +38,8 @@ MAX_DEBT_SECONDS = 1
 MIN_RUNNING_COUNT = 4
 # Shorter than a client's timeout. After half to all of it, a transfer is told when to return.
 MAX_QUEUE_WAIT_MS = 5_000
+# The further wait while the rate is unknown, in which an estimate can grow a hundredfold.
+MAX_GROWTH_WAIT_MS = 4_000
 MIN_RETRY_AFTER_MS = 1_000
 MAX_RETRY_AFTER_MS = 30_000
 MAX_SAMPLE_COUNT = 32
@@ -203,13 +205,14 @@ class LinkScheduler:
         started_count, loop = queues.started_count, asyncio.get_running_loop()
         # A crowd that is refused at once would return at once, with a burst of handshakes.
         wait_seconds = random.uniform(0.5, 1) * MAX_QUEUE_WAIT_MS / 1000
+        end_time = loop.time() + wait_seconds + MAX_GROWTH_WAIT_MS / 1000
         timer: asyncio.TimerHandle
 
         def expire_if_full() -> None:
             nonlocal timer
-            if self._is_rate_known():
+            if self._is_rate_known() or loop.time() >= end_time:
                 timeout.reschedule(loop.time())
-            else:  # The rate is still growing, so the queue will soon be empty.
+            else:  # The rate is probably growing, so the queue will soon be empty.
                 timer = loop.call_later(INTERVAL_SECONDS, expire_if_full)
 
         timer = loop.call_later(wait_seconds, expire_if_full)
