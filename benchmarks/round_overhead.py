@@ -51,6 +51,7 @@ class RoundRecorder:
         self.cpu_seconds: dict[int, dict[str, float]] = {}
         # By round number and type of command: when a reader saw the round's first such entry.
         self.entry_seconds: dict[tuple[int, type], float] = {}
+        self.entry_counts: Counter[str] = Counter()
         self.max_non_final_rounds = 0
         self.peak_server_bytes = 0
         self.failed_request_count = 0
@@ -80,6 +81,8 @@ class RoundRecorder:
     def record_entry(self, state: LedgerState, outcome: Outcome) -> None:
         key = state.last_opened_round, type(outcome.command)
         self.entry_seconds.setdefault(key, time.monotonic())
+        if state.last_opened_round:
+            self.entry_counts[type(outcome.command).__name__] += 1
         self.max_non_final_rounds = max(self.max_non_final_rounds, len(state.rounds))
 
     def record_peak_memory(self) -> None:
@@ -172,6 +175,9 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
         "audits_per_round": round(state.lineage_reexecuted_count / state.final_round),
         "max_non_final_rounds": recorder.max_non_final_rounds,
         "entries_per_round": (state.log_index - len(state.participants)) // state.final_round,
+        "frequent_entries_per_round": {
+            name: count // state.final_round for name, count in recorder.entry_counts.most_common(4)
+        },
         "median_ms_after_opening": {
             name: round(
                 1000
