@@ -94,6 +94,8 @@ def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> b
 
     The answer can change only until the round opens.
     """
+    if not (state.exclusions or state.training_amendments):
+        return signed_header.exclusions_digest is None
     amendments = state.amendments.select_round(signed_header.body.slot.round_number)
     return signed_header.exclusions_digest == amendments.compute_named_digest()
 

@@ -6,7 +6,7 @@ raises an exception or gives another state digest. Numba cannot type `:=` on the
 
 from collections.abc import Callable
 from enum import EnumType
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Any, ParamSpec, TypeVar, get_args, get_origin
 
 import numpy as np
@@ -21,6 +21,7 @@ _OPTIONS = {"boundscheck": True, "nogil": False, "_nrt": False, "no_cfunc_wrappe
 _ENTRY_POINTS: list["TypedKernel[..., Any]"] = []
 
 
+@cache
 def _convert_annotation(annotation: Any) -> Any:
     """Return Numba's type, or None for a generic parameter."""
     import numba
