@@ -28,6 +28,7 @@ from roundledger.ledger.table.layout import (
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MAX_INTEGER, decode
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.identifiers import ContributionId, LogIndex, ParticipantIndex, RoundNumber
 
 # While a segment grows to n elements, its moves use at most this many times n.
@@ -74,15 +75,26 @@ def join_digests(digests: Iterable[bytes]) -> Integers:
     return np.frombuffer(bytearray().join(digests), np.int64).reshape(-1, 4)
 
 
-def expand_segments(owners: Records) -> tuple[Integers, Integers]:
+def _measure_segments(owners: Records, elements: Records) -> Integers:
+    """Return their lengths. A wrong one would make the caller allocate gigabytes."""
+    lengths = owners["stop"].astype(np.int64) - owners["start"]
+    if lengths.view(np.uint64).max(initial=0) > len(elements):  # A negative one is large too.
+        raise CorruptMemoryError(f"a segment is longer than its array of {len(elements)} elements")
+    return lengths
+
+
+def _expand_segments(owners: Records, elements: Records) -> tuple[Integers, Integers]:
     """Return, for each element of the segments of `owners`, its owner's offset and its position."""
-    lengths = (owners["stop"] - owners["start"]).astype(np.int64)
+    lengths = _measure_segments(owners, elements)
     offsets = np.arange(len(owners)).repeat(lengths)
     return offsets, np.arange(len(offsets)) + (owners["stop"] - lengths.cumsum())[offsets]
 
 
 def _compact_segments(owners: Records, elements: Records) -> Records:
-    compacted, lengths = elements.take(expand_segments(owners)[1]), owners["stop"] - owners["start"]
+    compacted, lengths = (
+        elements.take(_expand_segments(owners, elements)[1]),
+        owners["stop"] - owners["start"],
+    )
     owners["limit"] = owners["stop"] = lengths.cumsum()
     owners["start"] = owners["stop"] - lengths
     return compacted
@@ -207,7 +219,9 @@ class Table:
 
     def list_assignments(self, rows: Integers, status: Status) -> tuple[Integers, Records]:
         """Return those of `rows` that have `status`, each with an offset into `rows`."""
-        offsets, positions = expand_segments(self.arrays.contributions.take(rows))
+        offsets, positions = _expand_segments(
+            self.arrays.contributions.take(rows), self.arrays.assignments
+        )
         is_selected = self.arrays.assignments["status"][positions] == status.value
         return offsets[is_selected], self.arrays.assignments.take(positions[is_selected])
 
@@ -260,7 +274,7 @@ class Table:
         self._round_rows.pop(round_number).table = copy(self)
         arrays, is_final = self.arrays, self.contributions["round_number"] <= round_number
         start = len(is_final) if is_final.all() else int(is_final.argmin())
-        contributions, count = arrays.contributions[start:], self.row_count - start
+        contributions, count = arrays.contributions[start:], len(is_final) - start
         # The rows of recomputed slots can follow those of later rounds, and then stay for longer.
         if len(remaining := is_final[start:].nonzero()[0]):
             contributions = _resize_array(contributions, count, len(contributions))
@@ -326,6 +340,14 @@ class Table:
         lengths = len(arrays.participants), len(arrays.assignments), len(arrays.queues)
         if lengths != expected:
             raise ValueError(f"the table's arrays have lengths {lengths}, not {expected}")
+        for owners, elements in (
+            (contributions, arrays.assignments),
+            (arrays.participants, arrays.queues),
+        ):
+            if np.abs(owners["stop"].astype(np.int64) - owners["start"]).sum() > len(elements):
+                raise ValueError(
+                    f"the table's segments exceed their array of {len(elements)} elements"
+                )
         blocks = map(bytes, buffers[len(dtypes) :])
         self.header_blocks = dict(zip(encoded.accept_indexes, blocks, strict=True))
         self.first_id, self.row_count = encoded.first_id, len(contributions)
@@ -333,7 +355,9 @@ class Table:
         self._set_arrays(arrays)
 
     def _reserve_rows(self, used_length: int, length: int, *names: str) -> None:
-        if length > len(getattr(self.arrays, names[0])):
+        if used_length > (capacity := len(getattr(self.arrays, names[0]))):
+            raise CorruptMemoryError(f"{used_length} {names[0]} exceed the capacity of {capacity}")
+        if length > capacity:
             resized = {
                 name: _resize_array(getattr(self.arrays, name), used_length, 2 * length)
                 for name in names

@@ -71,7 +71,7 @@ class AnswerPredictor:
         """
         state, table, round_ms = self._state, self._state.table, self._state.policy.round_ms
         newest, count = state.rounds[state.last_opened_round], len(table.participants)
-        offsets_by_row = np.full(table.row_count, MISSING)
+        offsets_by_row = np.full(len(table.contributions), MISSING)
         offsets_by_row[rows] = np.arange(len(rows))
         offsets, assigned_ms = offsets_by_row[queued.rows], queued.assignments["time_ms"]
         repeat_ranks = np.array([rank_repeat(state, number) for number in state.rounds])

@@ -27,7 +27,9 @@ class QueuedAudits(NamedTuple):
         return self.is_required & (self.assignments["kind"] < KindCode.DUPLICATE.value)
 
     def count_by_auditor(self, is_selected: Mask) -> Integers:
-        return np.bincount(self.auditors[is_selected], minlength=self.participant_count)
+        counts = np.zeros(self.participant_count, np.int64)
+        np.add.at(counts, self.auditors[is_selected], 1)  # `bincount` would grow for a wrong row.
+        return counts
 
 
 def list_queued_audits(table: Table) -> QueuedAudits:
