@@ -215,10 +215,9 @@ class SpanChecker:
                 if path.exists():
                     raise VerificationError(f"{path} names a delta that is not abandoned")
         is_pruned = directory.get_pruned_path(commit.round_number).exists()
-        # An abandoned commit has another sum, which only the updates give.
-        has_sums = (
-            is_pruned and directory.has_sums(commit.round_number) and not event.bases.retained
-        )
+        # Only single updates give the sum of an abandoned commit that lacks some of them.
+        needs_updates = any(item.excluded_offsets for item in event.bases.retained)
+        has_sums = is_pruned and directory.has_sums(commit.round_number) and not needs_updates
         if has_sums and self._from_sums:
             self.unchecked_sum_count += 1
         elif self._reexecute or is_pruned:

@@ -77,7 +77,7 @@ def join_digests(digests: Iterable[bytes]) -> Integers:
 
 def _measure_segments(owners: Records, elements: Records) -> Integers:
     """Return their lengths. A wrong one would make the caller allocate gigabytes."""
-    lengths = owners["stop"].astype(np.int64) - owners["start"]
+    lengths: Integers = owners["stop"].astype(np.int64) - owners["start"]
     if lengths.view(np.uint64).max(initial=0) > len(elements):  # A negative one is large too.
         raise CorruptMemoryError(f"a segment is longer than its array of {len(elements)} elements")
     return lengths

@@ -5,6 +5,7 @@ from statistics import median
 
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.state import LedgerState
+from roundledger.planning.incidents import find_incident_blocker
 from roundledger.protocol.api.reads import Blocker
 
 # Pacing starts this many rounds below the backlog bound.
@@ -17,6 +18,8 @@ MIN_INTERVAL_COUNT = 5
 
 def find_pace_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
     """Without this, rounds would open in bursts, whenever the last audit of an old one ends."""
+    if blocker := find_incident_blocker(state, time_ms):
+        return blocker
     deadlines_ms = [round_.deadline_ms for round_ in state.rounds.values()]
     if len(deadlines_ms) <= MIN_INTERVAL_COUNT or state.head_round < state.last_opened_round:
         return None
