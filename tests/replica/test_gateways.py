@@ -13,9 +13,8 @@ from roundledger.protocol.api import participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
-from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway import endpoints, sizing
 from roundledger.server.replica.gateway.mirror import IDLE_INTERVAL_MS
-from roundledger.server.replica.gateway.pool import compute_gateway_count
 from tests.replica.cluster import AUDITOR, ReplicaCluster
 from tests.simulation.gateways import SimulatedGateways
 from tests.simulation.loop import wait_until
@@ -72,19 +71,27 @@ def simulate_gateways(scenario):
 
 
 @pytest.mark.parametrize(
-    ("client_count", "core_count", "memory_gib", "expected"),
+    ("core_count", "memory_gib", "expected"),
+    [(2, 128, 0), (32, 1, 0), (4, 16, 2), (8, 32, 4), (64, 256, 8)],
+)
+def test_count_is_limited_by_the_machine(core_count, memory_gib, expected):
+    assert sizing.compute_max_count(core_count, memory_gib * GIBIBYTE) == expected
+
+
+@pytest.mark.parametrize(
+    ("host_count", "connection_count", "core_shares", "expected"),
     [
-        (600, 32, 128, 0),
-        (20_000, 2, 128, 0),
-        (20_000, 32, 1, 0),
-        (2_000, 4, 16, 1),
-        (6_000, 32, 128, 3),
-        (20_000, 8, 32, 4),
-        (60_000, 64, 256, 8),
+        (600, 1_500, [], 0),
+        (600, 3_000, [], 1),
+        (6_000, 0, [], 2),
+        (20_000, 0, [], 6),
+        (600, 13_000, [0.1], 3),
+        (3_000, 3_000, [0.7, 0.9], 3),
+        (3_000, 3_000, [0.9, 0], 1),
     ],
 )
-def test_count_follows_the_run_and_the_machine(client_count, core_count, memory_gib, expected):
-    assert compute_gateway_count(client_count, core_count, memory_gib * GIBIBYTE) == expected
+def test_count_follows_the_run_and_the_load(host_count, connection_count, core_shares, expected):
+    assert sizing.compute_needed_count(host_count, connection_count, core_shares) == expected
 
 
 @simulate_gateways

@@ -208,10 +208,8 @@ class LocalCluster:
                     )
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    async def fetch_status(self, replica_name: str) -> Status:
-        return await self.transport.call(
-            replica_name, GET_STATUS, Read(), timeout_ms=_PROBE_TIMEOUT_MS
-        )
+    async def fetch_status(self, replica_name: str, timeout_ms: int = _PROBE_TIMEOUT_MS) -> Status:
+        return await self.transport.call(replica_name, GET_STATUS, Read(), timeout_ms=timeout_ms)
 
     async def find_leader(
         self, *, excluding: Sequence[str] = (), timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -219,11 +217,13 @@ class LocalCluster:
         """Wait until a running replica outside `excluding` leads, and return its name."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
-        while loop.time() < deadline:
+        while (remaining_seconds := deadline - loop.time()) > 0:
+            # An overloaded leader answers late, so the timeout grows with the time spent.
+            timeout_ms = _PROBE_TIMEOUT_MS + int(1000 * (timeout_seconds - remaining_seconds))
             for name in self.run.manifest.list_replica_names():
                 if name in self.list_running_nodes() and name not in excluding:
                     with suppress(RequestError):
-                        status = await self.fetch_status(name)
+                        status = await self.fetch_status(name, timeout_ms)
                         if status.is_serving and status.leader_name == name:
                             return name
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)

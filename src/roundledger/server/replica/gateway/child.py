@@ -4,11 +4,12 @@ import asyncio
 import socket
 import subprocess
 import sys
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import IO, cast
 
-from roundledger.concurrency import TaskScope, wait_for_event
+from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
 from roundledger.network.listener import wait_until_readable
 from roundledger.protocol.encoding import encode
 from roundledger.server.replica.gateway.control import LOAD_INTERVAL_MS, GatewaySetup
@@ -16,10 +17,12 @@ from roundledger.server.replica.gateway.handoff import ConnectionSender
 
 PROCESS_MODULE = "roundledger.server.replica.gateway.process"
 CONNECTIONS_METRIC = "roundledger_http_connections"
+CPU_METRIC = "roundledger_gateway_cpu_seconds_total"
 # Both count intervals without a load report, so a pause of the whole node does not count.
 MAX_SILENT_INTERVALS_FOR_CONNECTIONS = 6
 MAX_SILENT_INTERVALS = 60
 MAX_UNSENT_CONNECTIONS = 1_024
+USAGE_REPORT_COUNT = 5
 
 
 class GatewayChild:
@@ -29,6 +32,8 @@ class GatewayChild:
         # As reported, plus those passed to it since.
         self.connection_count = 0
         self._silent_count = 0
+        # The time and the CPU seconds of each recent report.
+        self._usage: deque[tuple[int, float]] = deque(maxlen=USAGE_REPORT_COUNT)
         self._channel, self._child_channel = socket.socketpair()
         self.sender = ConnectionSender(self._channel)
 
@@ -46,6 +51,13 @@ class GatewayChild:
     def record_load(self, metrics: dict[str, float]) -> None:
         self.metrics, self._silent_count = metrics, 0
         self.connection_count = int(metrics[CONNECTIONS_METRIC])
+        self._usage.append((get_monotonic_ms(), metrics[CPU_METRIC]))
+
+    def compute_core_share(self) -> float:
+        if len(self._usage) < USAGE_REPORT_COUNT:
+            return 0
+        (start_ms, start_seconds), *_, (end_ms, end_seconds) = self._usage
+        return 1000 * (end_seconds - start_seconds) / max(1, end_ms - start_ms)
 
     async def run(self, build_setup: Callable[[int], GatewaySetup]) -> str:
         """Return why the process ended. `build_setup` takes the descriptor of its channel."""

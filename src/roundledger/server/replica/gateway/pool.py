@@ -28,25 +28,18 @@ from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import GET_STATUS
-from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
 from roundledger.protocol.signatures import KeySeed, SigningKey
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.settings import HealthSettings
 from roundledger.server.node import NodeContext
-from roundledger.server.replica.gateway import control, endpoints
+from roundledger.server.replica.gateway import control, endpoints, sizing
 from roundledger.server.replica.gateway.child import GatewayChild
 from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.serving import count_memory_connections
 
-CLIENTS_PER_GATEWAY = 2_000
-MAX_GATEWAY_COUNT = 8
-# The other half of the machine is for the replica itself, and for an aggregator beside it.
-CORES_PER_GATEWAY = 2
-MIN_CORE_COUNT = 3
-MEMORY_BYTES_PER_GATEWAY = 2048 * MEBIBYTE
 MIN_RESTART_DELAY_MS = 100
 MAX_RESTART_DELAY_MS = 60_000
 # A gateway ends connections while it has more than this multiple of the mean, plus this margin.
@@ -72,15 +65,6 @@ class ProcessSettings(Protocol):
     def replica(self) -> ReplicaSettings: ...
 
 
-def compute_gateway_count(client_count: int, core_count: int, memory_bytes: int) -> int:
-    return min(
-        client_count // CLIENTS_PER_GATEWAY,
-        core_count // CORES_PER_GATEWAY if core_count >= MIN_CORE_COUNT else 0,
-        memory_bytes // MEMORY_BYTES_PER_GATEWAY,
-        MAX_GATEWAY_COUNT,
-    )
-
-
 def _draw_seed() -> KeySeed:
     return KeySeed(secrets.token_bytes(32))
 
@@ -104,7 +88,9 @@ class GatewayPool:
         self._server = server
         self._certificate = certificate
         self._build_metrics_page = build_metrics_page
-        self._memory_bytes = runtime.read_memory_limit_bytes()
+        self._max_count = sizing.compute_max_count(
+            context.core_count, runtime.read_memory_limit_bytes()
+        )
         key = SigningKey(_draw_seed())
         self._identity = PeerIdentity(context.run.run_id, self._node_name, key, {})
         self._gateway_count = self._restart_count = 0
@@ -156,11 +142,12 @@ class GatewayPool:
         if (count := self._settings.replica.gateway_count) is not None:
             return count
         state, children = self._replica.state, self._children.values()
-        client_count = max(
-            *(state.policy.start_host_count, len(state.active_hosts), len(state.active_auditors)),
+        count = sizing.compute_needed_count(
+            max(state.policy.start_host_count, len(state.active_hosts), len(state.active_auditors)),
             self._server.count_connections() + sum(child.connection_count for child in children),
+            [child.compute_core_share() for child in children],
         )
-        return compute_gateway_count(client_count, self._context.core_count, self._memory_bytes)
+        return min(count, self._max_count)
 
     def _divert_connection(self, connection: socket.socket) -> bool:
         children = [child for child in self._children.values() if child.takes_connections()]

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import os
 import socket
 import sys
 import time
@@ -41,6 +42,9 @@ from roundledger.server.replica.gateway.handoff import receive_connections
 from roundledger.server.replica.gateway.node import Gateway
 from roundledger.server.stalls import StallMeter
 from roundledger.server.telemetry import configure_logging
+
+# When the cores are full, the replica gets twice the time of each of its gateways.
+NICENESS = 3
 
 logger = logging.getLogger("roundledger.server.replica.gateway.process")
 
@@ -130,6 +134,7 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
 def main() -> None:
     setup = decode(sys.stdin.buffer.read(), control.GatewaySetup)
     exit_with_parent(setup.replica_pid)
+    os.nice(NICENESS)
     configure_logging(f"{setup.replica_name}/{setup.gateway_name}")
     logging.getLogger("roundledger.network").setLevel(logging.WARNING)
     runtime.skip_exit_collection()

@@ -1,0 +1,39 @@
+"""How many gateways a replica runs. Each one costs memory, and follows the whole ledger."""
+
+from collections.abc import Sequence
+
+from roundledger.protocol.encoding import MEBIBYTE
+
+MIN_CLIENT_COUNT = 2_000
+HOSTS_PER_GATEWAY = 4_000
+# Most connections are idle, so only their descriptors count.
+CONNECTIONS_PER_GATEWAY = 6_000
+# Gateways that wait for a core stay below this, and another one would only delay consensus.
+BUSY_CORE_SHARE = 0.6
+MAX_GATEWAY_COUNT = 8
+# The other half of the machine is for the replica itself, and for an aggregator beside it.
+CORES_PER_GATEWAY = 2
+MIN_CORE_COUNT = 3
+MEMORY_BYTES_PER_GATEWAY = 2048 * MEBIBYTE
+
+
+def compute_max_count(core_count: int, memory_bytes: int) -> int:
+    return min(
+        core_count // CORES_PER_GATEWAY if core_count >= MIN_CORE_COUNT else 0,
+        memory_bytes // MEMORY_BYTES_PER_GATEWAY,
+        MAX_GATEWAY_COUNT,
+    )
+
+
+def compute_needed_count(
+    host_count: int, connection_count: int, core_shares: Sequence[float]
+) -> int:
+    """`core_shares` has the recent use of a core by each gateway, or 0 while it starts."""
+    if max(host_count, connection_count) < MIN_CLIENT_COUNT:
+        return 0
+    are_all_busy = min(core_shares, default=0) > BUSY_CORE_SHARE
+    return 1 + max(
+        host_count // HOSTS_PER_GATEWAY,
+        connection_count // CONNECTIONS_PER_GATEWAY,
+        len(core_shares) if are_all_busy else 0,
+    )
