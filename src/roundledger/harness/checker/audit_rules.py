@@ -107,7 +107,13 @@ class AuditRules:
             if attempt.round_number <= last_round and accused in executors | attempt.slots.keys():
                 yield Violation(Check.CHALLENGE_WINDOW, f"participant {accused} is challenged")
         for header, winners in self.unchecked_winners.items():
-            unconvicted = winners.difference(self._timeline.list_convicted(log_index))
+            # A winner's conviction ends its check, and a later pardon does not resume it.
+            unconvicted = {
+                index
+                for index in winners
+                if max(self._timeline.conviction_indexes.get(index, [0]))
+                < self._timeline.challenge_indexes[header, index]
+            }
             if header.slot.round_number == attempt.round_number and unconvicted:
                 message = f"no second auditor checked challenger {min(unconvicted)}"
                 yield Violation(Check.REQUIRED_AUDITS, message)
