@@ -336,7 +336,7 @@ class ReplicatedLog(LogView):
         return replies
 
     def _publish_changes(self) -> None:
-        leadership = (self.term, self.leader_index)
+        self._contact_ms, leadership = None, (self.term, self.leader_index)
         state = (*leadership, self.is_available(), self.commit_index, self.applied_index)
         if state != self._published_state:
             if self.leader_index is not None and leadership != self._published_state[:2]:

@@ -32,6 +32,8 @@ class LogView:
     _reader: LogReader | None
     _read_error: str | None
     _pending_reads: PendingReads
+    # The millisecond in which the core last had quorum contact. Each of its steps clears this.
+    _contact_ms: int | None = None
 
     @property
     def term(self) -> int:
@@ -134,7 +136,7 @@ class LogView:
             self._reader is not None
             and self.has_rejoined
             and self._describe_read_failure() is None
-            and self._core.has_quorum_contact(get_monotonic_ms())
+            and self._has_quorum_contact()
         )
 
     def is_ready_leader(self) -> bool:
@@ -160,6 +162,12 @@ class LogView:
             None if is_available else self._describe_read_failure() or stall_reason,
             replicas,
         )
+
+    def _has_quorum_contact(self) -> bool:
+        """Every waiting request asks after each change."""
+        if (now_ms := get_monotonic_ms()) != self._contact_ms:
+            self._contact_ms = now_ms if self._core.has_quorum_contact(now_ms) else None
+        return self._contact_ms is not None
 
     def _describe_read_failure(self) -> str | None:
         """Heartbeats need no disk, so they do not show that a state or a follower stands still."""
