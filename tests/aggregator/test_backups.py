@@ -7,6 +7,7 @@ import pytest
 
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.repair import backups as backup_repairs
 from roundledger.server.aggregator.store import backups
 from roundledger.server.aggregator.store.catalog import (
     INCOMPLETE_STATES,
@@ -110,8 +111,10 @@ async def test_a_round_that_an_earlier_release_archived_gets_a_backup(host_count
 
 
 @pytest.mark.parametrize("is_swapped", [False, True])
+@pytest.mark.parametrize("mean_summed_bytes", [0, backup_repairs.MEAN_SUMMED_BYTES])
 @run_simulated
-async def test_a_damaged_backup_is_replaced(is_swapped):
+async def test_a_damaged_backup_is_replaced(monkeypatch, is_swapped, mean_summed_bytes):
+    monkeypatch.setattr(backup_repairs, "MEAN_SUMMED_BYTES", mean_summed_bytes)
     cluster = await archive_fakes(LARGE_HOST_COUNT, round_count=2)
     expected = read_backups(cluster, 0)
     if is_swapped:

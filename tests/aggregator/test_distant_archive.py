@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.repair import archive_checks, archiver
 from roundledger.server.aggregator.store import archived_rounds, remote_backups
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
@@ -45,3 +46,17 @@ async def test_an_archive_that_falls_behind_is_reported(monkeypatch):
     monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 10)
     await asyncio.sleep(30)
     assert not cluster.list_problems(0)
+
+
+@run_simulated
+async def test_one_member_copies_a_delta_after_a_long_distribution(monkeypatch):
+    async def wait_for_distribution(_):
+        await asyncio.sleep(end_seconds - asyncio.get_running_loop().time())
+
+    monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 200)
+    cluster = await Cluster(HOST_COUNT, archive=create_archive()).start()
+    end_seconds = asyncio.get_running_loop().time() + 10
+    monkeypatch.setattr(BulkPacer, "wait_for_distribution", wait_for_distribution)
+    await cluster.run_rounds(1)
+    await asyncio.sleep(30)
+    assert sum("/delta-" in key for key in cluster.archive.written_keys) == 1

@@ -7,9 +7,10 @@ again. See journal/archived-round-backups.md and journal/second-bucket.md.
 import asyncio
 from contextlib import aclosing, suppress
 from functools import partial
+from random import Random
 
 from roundledger.protocol.api.stripes import ByteRange
-from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -37,6 +38,10 @@ from roundledger.server.aggregator.store.verified import verify_sum
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.training.sum_coding import encode_sum, is_compact
+
+# The scrubber reads a large backup's checksums. At random it also checks the sum, which alone shows
+# a truncation, so that a check decodes this much on average.
+MEAN_SUMMED_BYTES = 16 * MEBIBYTE
 
 
 async def store_backup(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -200,12 +205,17 @@ async def back_up_stored_sum(
         store.changes.notify()
 
 
-async def check_backup(store: StripeStore, round_number: int) -> None:
+async def check_backup(store: StripeStore, random: Random, round_number: int) -> None:
     index = await store.history.read_index(round_number)
     commit = index.commit
     if index.location not in ARCHIVED_LOCATIONS or not needs_backup(store, commit):
         return
     has_backup = await store.backups.has_backup(commit)
+    byte_count = store.backups.estimate_bytes(commit)
+    if has_backup and random.randrange(byte_count) >= MEAN_SUMMED_BYTES:
+        with suppress(DamagedRecordError):
+            await wait_for_rate_limit(store.stripe, await store.backups.scan_records(commit))
+            return
     if not (has_backup and await store.backups.find_sum(commit)):
         store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
         # The repair of an irreparable round calls `ensure_backup`.
@@ -213,7 +223,7 @@ async def check_backup(store: StripeStore, round_number: int) -> None:
         if not is_irreparable and (has_backup or await _may_restore(store, commit)):
             store.catalog.request_task(round_number, RoundTask.RESTORE_BACKUP)
     if has_backup:
-        await wait_for_rate_limit(store.stripe, store.backups.estimate_bytes(commit))
+        await wait_for_rate_limit(store.stripe, byte_count)
 
 
 async def replace_backup(store: StripeStore, peers: PeerGroup, round_number: int) -> None:

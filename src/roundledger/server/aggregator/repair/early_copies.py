@@ -45,6 +45,8 @@ class EarlyCopier:
 
     async def _copy_open_rounds(self) -> None:
         store, ledger, index = self._store, self._store.ledger, self._store.stripe.index
+        # The members' delays start after this, or they would all end with it.
+        await self._pacer.wait_for_distribution()
         deltas = [
             (number, commit.results[index].delta)
             for number, round_ in ledger.state.rounds.items()

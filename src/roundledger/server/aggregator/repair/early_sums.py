@@ -14,7 +14,7 @@ from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.archiver import POLL_INTERVAL_MS, TAKEOVER_DELAY_MS
-from roundledger.server.aggregator.repair.backups import open_backup_content
+from roundledger.server.aggregator.repair.backups import open_backup_content, store_backup
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.store.archive import map_objects
@@ -37,7 +37,7 @@ from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import split_buffer
 from roundledger.server.aggregator.tasks import RetrySchedule
-from roundledger.storage.disk import DamagedRecordError
+from roundledger.storage.disk import StorageError
 
 
 class EarlySumCopier:
@@ -100,7 +100,9 @@ class EarlySumCopier:
     async def _read_sum(self, index: FinalIndex) -> Buffer:
         """A backup was verified when it was written."""
         backups, commit = self._store.backups, index.commit
-        with suppress(DamagedRecordError):
+        with suppress(StorageError):
+            if not await backups.has_backup(commit) and self._store.space.can_open_round():
+                await store_backup(self._store, self._peers, index)
             if await backups.holds_sum(commit):
                 return (await backups.read_range(commit, 0, MAX_INTEGER)).data
         read_range = await open_backup_content(self._store, index)

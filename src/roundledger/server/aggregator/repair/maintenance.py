@@ -149,7 +149,11 @@ class Maintenance:
         if remote := store.remote_backups:
             self._repairs.append(BackupUploader(store, remote, parts.pacer).repair)
         self._disk.round_checks.extend(
-            [partial(check_backup, store), parities.check_round, removed_data.scrub_round]
+            [
+                partial(check_backup, store, parts.context.random),
+                parities.check_round,
+                removed_data.scrub_round,
+            ]
         )
         evictor = BackupEvictor(store, parts.context.problems, removed_data.forget_round)
         self._loops.append(evictor.run)

@@ -45,6 +45,8 @@ class Pruner:
             number
             for number in numbers
             if number <= last_round and not store.catalog.is_incomplete(number)
+            # Its backup saves adding the updates again.
+            if number not in store.catalog.get_task_rounds(RoundTask.BACK_UP_SUM)
         ]
 
     async def _examine_round(self, number: int) -> None:

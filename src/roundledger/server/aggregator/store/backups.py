@@ -109,6 +109,13 @@ class BackupStore:
         name = self._format_name(commit)
         return await asyncio.to_thread(self._read_range, name, commit, start, stop)
 
+    async def scan_records(self, commit: StripeCommit) -> int:
+        """Return the backup's size, or raise `DamagedRecordError` if a checksum fails."""
+        total_bytes = (await self.read_range(commit, 0, 0)).total_bytes
+        for start in range(0, total_bytes, MAX_TRANSFER_BYTES):
+            await self.read_range(commit, start, start + MAX_TRANSFER_BYTES)
+        return total_bytes
+
     async def find_sum(self, commit: StripeCommit) -> StripeSum | None:
         """Return the round's verified sum, if its backup is intact."""
         if await self.has_backup(commit):
