@@ -1,5 +1,9 @@
-"""The leader's CPU time for the audits of a fully audited fleet, without network or signatures."""
+"""The CPU time of the ledger, the audit planner and the draw check, without network or signatures.
 
+Each figure is in microseconds per contribution, or in milliseconds for the longest call.
+"""
+
+import gc
 import time
 from collections import Counter
 from functools import partial
@@ -7,59 +11,75 @@ from unittest.mock import patch
 
 from benchmarks.reporting import create_parser, print_result
 from roundledger.ledger.audits.draw_check import DrawChecker
+from roundledger.ledger.audits.hooks import record_convictions
 from roundledger.ledger.audits.round_secrets import compute_beacon_value
+from roundledger.ledger.snapshots import encode_canonical_state, hash_state
+from roundledger.ledger.state import decode_state
+from roundledger.ledger.transition import apply_entry
 from roundledger.owner.forecast import simulation
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings
+from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.draws import DrawAudits
 
-WARM_UP_ROUND_COUNT = 2
-# The leader plans this often in a fleet of 6,000.
-PLANNING_INTERVAL_SECONDS = 0.06
+PLANS_PER_ROUND = 40
+CONTRIBUTIONS_PER_SECOND = 1200
 
 
-def measure_planning(host_count: int, round_seconds: float, round_count: int) -> dict[str, float]:
-    policy, seconds = RunSettings(rounds=RoundSettings(round_seconds)).build_policy(), Counter()
-    workload = Workload(host_count, dropout_rate=0.08, auditing_share=1)
-    model = simulation.FleetSimulation(policy, workload, seed=0)
-    checker = DrawChecker(model.state, partial(compute_beacon_value, model.state, [model.beacon]))
-    plan_commands = model.planner.plan_commands
+def measure_planning(host_count: int, audit_rate: float, round_count: int) -> dict[str, object]:
+    total_seconds, max_seconds = Counter(), Counter()
 
     def measure_call(name, function, *arguments):
-        start = time.process_time()
+        start_seconds = time.thread_time()
         result = function(*arguments)
-        seconds[name] += time.process_time() - start
+        seconds = time.thread_time() - start_seconds
+        name = name or type(result.command).__name__
+        total_seconds[name] += seconds
+        max_seconds[name] = max(max_seconds[name], seconds)
         return result
 
+    rounds = RoundSettings(host_count / CONTRIBUTIONS_PER_SECOND)
+    policy = RunSettings(rounds=rounds, audits=AuditSettings(audit_rate=audit_rate)).build_policy()
+    model = simulation.FleetSimulation(
+        policy, Workload(host_count, dropout_rate=0.08, auditing_share=1), seed=0
+    )
+    state, plan_commands = model.state, model.planner.plan_commands
+    checker = DrawChecker(state, partial(compute_beacon_value, state, [model.beacon]))
+
     def plan_and_check(time_ms):
-        commands = measure_call("planning_cores", plan_commands, time_ms)
+        commands = measure_call("planning", plan_commands, time_ms)
         if commands and isinstance(commands[0], DrawAudits):
-            measure_call("entry_check_cores", checker.check_draws, commands[0])
+            measure_call("draw_check", checker.check_draws, commands[0])
         return commands
 
-    apply_entry = partial(measure_call, "transition_cores", simulation.apply_entry)
-    tick_count = round(round_seconds / PLANNING_INTERVAL_SECONDS)
-    with (
-        patch.multiple(simulation, apply_entry=apply_entry, TICKS_PER_ROUND=tick_count),
-        patch.object(model.planner, "plan_commands", plan_and_check),
-    ):
-        model.run_rounds(WARM_UP_ROUND_COUNT)
-        seconds.clear()
-        start_ms = model.time_ms
-        while model.time_ms < start_ms + round_count * policy.round_ms:
+    model.planner.plan_commands = plan_and_check
+    apply_measured = partial(measure_call, None, apply_entry)
+    with patch.multiple(simulation, apply_entry=apply_measured, TICKS_PER_ROUND=PLANS_PER_ROUND):
+        while state.head_round < round_count:
             model.run_tick()
-    return {name: 1000 * total / (model.time_ms - start_ms) for name, total in seconds.items()}
+    scale = 1e6 / state.next_contribution_id
+    costs_us = {name: round(scale * seconds, 1) for name, seconds in total_seconds.items()}
+    measure_call("state_hash", hash_state, state)
+    encoded_state = measure_call("state_encoding", encode_canonical_state, state)
+    measure_call("state_decoding", decode_state, encoded_state)
+    measure_call("conviction", record_convictions, state)
+    return {
+        "non_final_rounds": len(state.rounds),
+        "state_mb": round(len(encoded_state) / 1e6, 1),
+        "us_per_contribution": {name: cost for name, cost in costs_us.items() if cost},
+        "longest_call_ms": {name: round(1000 * seconds) for name, seconds in max_seconds.items()},
+    }
 
 
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--hosts", type=int, default=6000, help="that all audit")
-    parser.add_argument("--round-seconds", type=float, default=5, help="the length of a round")
-    parser.add_argument("--rounds", type=int, default=4, help="measured, after a warm-up")
+    parser.add_argument("--audit-rate", type=float, default=1, help="the sampled share")
+    parser.add_argument("--rounds", type=int, default=8, help="that commit")
     options = parser.parse_args()
-    print_result(
-        measure_planning(options.hosts, options.round_seconds, options.rounds), options.json
-    )
+    load_ledger_kernels()
+    gc.disable()  # The modelled fleet's objects would count as the leader's.
+    print_result(measure_planning(options.hosts, options.audit_rate, options.rounds), options.json)
 
 
 if __name__ == "__main__":
