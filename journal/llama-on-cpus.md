@@ -11,7 +11,8 @@ Two steps of 135M with 512 tokens, on a Xeon with AMX that other jobs kept busy,
 | And attention compiled by Numba | 19.3 s | 15.8 s |
 
 Attention took 7.9 s on one thread and 8.1 on four: its thousands of small PyTorch calls hold the GIL. Compiled, it takes 2.6 s on one.
-Both runs with four threads shared their cores with a load test, and handing an operation to the pool took 1 ms.
+Both runs with four threads shared their cores with a load test, and handing an operation to the pool took 1 ms. With 256 tokens, on four cores that
+other jobs already filled, four threads took 18.5 and 18.9 s, and one took 16.5 and 17.3. **The gain on idle cores is not measured.**
 
 ## The wrong guess: that `torch._int_mm` is fast wherever it is exact
 
