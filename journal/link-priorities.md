@@ -45,6 +45,8 @@ Its goodput was 0.892 with the fast growth, 0.992 with the slow one, and 0.998 a
 - **Clients that read nothing lowered the rate to its minimum.** An existing test with 200 of them timed out. A backlog now counts only on a connection that moves.
 - **Growth must be slow just above the last congested rate.** Behind the load test's proxy, whose buffers hide a second of the link, a symmetric gain reached 14 MB/s on a link of 3.1, and caused two elections.
 - **Refused readers came back in waves,** whose TLS handshakes filled the link for a moment and lowered the rate to a third of it.
+- **Delayed acknowledgements looked like a queue.** A turn of 8 KiB is less than one segment on loopback or with jumbo frames, so the client acknowledged it after 40 ms. A real host on the server's machine
+  got 9 to 22 Mbit/s, and four readers of 1 MiB ranges held the estimate at 0.7 to 5 MB/s. A turn now has at least two segments, and the same readers reach 320 MB/s in 4.5 s. Spurious retransmissions no longer count as loss.
 - **A queue without a known rate had no timeout,** on the assumption that the rate was growing. Repair and relays can disturb every sample, so that it neither grows nor falls, and a reader then
   reached its own timeout. That may be why one `fetch` exited with 5 beside a wiped aggregator; that run was not reproduced. The wait now ends after at most 9 s.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import sys
 from collections import Counter
 
 import pytest
@@ -119,3 +120,15 @@ def test_queued_download_is_answered_before_its_timeout_even_if_the_rate_is_unkn
         link.start_transfer(f"reader-{index}")
     shares = link.measure_shares(10)
     assert len(link.refusals) == 100 - len(shares) > 80
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+def test_turn_is_large_enough_for_an_immediate_acknowledgement(link):
+    """Loopback and jumbo frames have segments of more than `MIN_TURN_BYTES`."""
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as connection,
+    ):
+        turn = link.scheduler.acquire_bytes(Flow("client", connection), Priority.BULK, 2**20)
+        segment_bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+        assert link.loop.run_until_complete(turn) >= 2 * segment_bytes > 8192

@@ -45,25 +45,31 @@ MAX_GAIN = 0.15
 TRANSFER_RATE_GAIN = 0.01
 # The kernel's smoothed round trip keeps this much of its value at each acknowledgement.
 _RTT_RETENTION = 7 / 8
-# Of Linux's `struct tcp_info`: rtt, total_retrans, bytes_acked, segs_in, notsent_bytes, min_rtt.
-_TCP_INFO = struct.Struct("=68xI28xI16xQ12xIII")
+# Of Linux's `struct tcp_info`: snd_mss, rtt, total_retrans, bytes_acked, segs_in, notsent_bytes,
+# min_rtt and dsack_dups.
+_TCP_INFO = struct.Struct("=16xI48xI28xI16xQ12xIII64xI")
 
 
 class TcpStatistics(NamedTuple):
     smoothed_rtt_us: int
+    # Without those that the peer had already, as when it was only slow to acknowledge.
     retransmit_count: int
     acknowledged_bytes: int
     received_segment_count: int
     unsent_bytes: int
     min_rtt_us: int = 0
+    segment_bytes: int = 0
 
 
 def read_statistics(tcp_socket: socket.socket) -> TcpStatistics | None:
     """Return None for a closed socket, and on other systems than Linux."""
     if sys.platform == "linux":
-        with suppress(OSError, ValueError, struct.error):
+        with suppress(OSError, ValueError):
             data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            return TcpStatistics(*_TCP_INFO.unpack(data))
+            fields = _TCP_INFO.unpack(data.ljust(_TCP_INFO.size, b"\0"))  # Linux before 4.19.
+            segment_bytes, rtt_us, retransmit_count, *values, spurious_count = fields
+            loss_count = retransmit_count - spurious_count
+            return TcpStatistics._make((rtt_us, loss_count, *values, segment_bytes))
     return None
 
 

@@ -29,6 +29,8 @@ CONFIGURED_RATE_FRACTION = 0.9
 # A turn takes this much of the link's time, and all running transfers get one per interval.
 TURN_SECONDS = 0.004
 MIN_TURN_BYTES = 8 * KIBIBYTE
+# A client delays its acknowledgement of fewer by 40 ms, which would look like a queue.
+MIN_TURN_SEGMENTS = 2
 MAX_TURN_BYTES = 256 * KIBIBYTE
 # Unused time stays available this long, which absorbs the event loop's timer granularity.
 BURST_SECONDS = 0.005
@@ -54,12 +56,13 @@ START_RATE_GAIN = 1.1
 class Flow:
     """A connection that takes turns."""
 
-    __slots__ = ("_base_rtt_us", "_socket", "address", "credit_bytes")
+    __slots__ = ("_base_rtt_us", "_socket", "address", "credit_bytes", "min_turn_bytes")
 
     def __init__(self, address: str, tcp_socket: socket.socket) -> None:
         self.address = address
         # Granted, and not yet sent.
         self.credit_bytes = 0
+        self.min_turn_bytes = MIN_TURN_BYTES
         self._socket = tcp_socket
         # The lowest smoothed value, because the lowest sample would take jitter for a queue.
         self._base_rtt_us = math.inf
@@ -68,6 +71,7 @@ class Flow:
     def read_statistics(self) -> TcpStatistics | None:
         if statistics := read_statistics(self._socket):
             self._base_rtt_us = min(self._base_rtt_us, statistics.smoothed_rtt_us)
+            self.min_turn_bytes = max(MIN_TURN_BYTES, MIN_TURN_SEGMENTS * statistics.segment_bytes)
         return statistics
 
     def detect_congestion(self, before: TcpStatistics | None, recent_bytes: int) -> bool | None:
@@ -307,7 +311,7 @@ class LinkScheduler:
         if granted.done():
             return
         turn_bytes = int(rate * min(TURN_SECONDS, INTERVAL_SECONDS / (running_count + 1)))
-        turn_bytes = min(MAX_TURN_BYTES, max(MIN_TURN_BYTES, turn_bytes))
+        turn_bytes = min(MAX_TURN_BYTES, max(flow.min_turn_bytes, turn_bytes))
         repaid_bytes = int(min(self._debt_bytes, (RESERVED_SHARE_DIVISOR - 1) * turn_bytes))
         self._debt_bytes -= repaid_bytes
         self._free_time += (turn_bytes + repaid_bytes) / rate
