@@ -13,8 +13,8 @@ messages, partitions, suspensions, and restarts on any earlier disk image. Remov
 | Rule, each adding to the one before | Seeds | Committed changes | Two histories | No commit after healing |
 |---|---|---|---|---|
 | `raft`: a change applies once it is appended; one at a time, after a commit in the leader's term | 3,000 | 13,520 | 17 | 0 |
-| `staged`: add as suspended, and remove only after a confirmed suspension | 3,000 | 5,991 | 3 | 0 |
-| `floor`: see below | 3,000 | 5,696 | 0 | 0 |
+| `staged`: add as suspended, and remove only after a confirmed suspension | 15,000 | 29,984 | 18 | 0 |
+| `floor`: see below | 15,000 | 28,491 | 0 | 0 |
 
 The seven failures that were traced have one cause: **a former configuration forms a cold quorum again.** In seed 135 of `staged`, three replicas grow
 to five. Two then return on disks from when there were three and the third was suspended. That is within the budget of five, and they are a whole cold
@@ -36,4 +36,4 @@ A floor needs only a majority, so a dead machine blocks no change.
 - The floor must survive the loss of the machine. The owner's copy of each node directory therefore needs it before the change counts as complete, and a snapshot of
   a whole machine from before a change counts as a lost floor.
 - `declare-lost`, holds, pre-votes, snapshots, and the keys of certificates, whose majority changes with the members.
-- It is a random search, with about one failure per 2,000 changes under `staged`. Rule 3 is the argument.
+- It is a random search, with about one failure per 1,700 changes under `staged`. Rule 3 is the argument.

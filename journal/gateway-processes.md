@@ -1,0 +1,47 @@
+# Gateway processes
+
+## Problem
+
+One event loop per replica did TLS, HTTP, polls, the verification of passes and consensus. A follower spent about 690 µs on each audited
+contribution, so 20,000 hosts in 5 s rounds needed almost three cores of it, and a burst of clients delayed heartbeats. In a profile of 2,000 hosts with
+one gateway, two thirds of a follower's time went to the gateway: 1,588 of 2,377 samples.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who accepts | The replica, which passes descriptors to the gateway with the fewest connections | A shared listener gives the backlog to whichever process starts first. `SO_REUSEPORT` resets a dead process's queue, hides a port conflict, and leaves the replica no way to serve while no gateway runs |
+| What a gateway holds | The whole ledger state, copied from the replica's latest state check | Pushing duties to it leaves the per-host work in the replica. A fork would copy the keys |
+| How it knows that it may answer | Each poll waits for a call to the replica that starts after the poll arrives. One call serves all polls of 20 ms | A lease needs no call, but two gateways could answer with indexes 100 and then 98, and a node must never go back. A stalled replica would also fail requests, where it used to delay them |
+| Reads | Relayed. Equal reads of 20 ms share one call, whatever their `min_log_index` | Serving them locally needs the history's caches in every gateway |
+| The channel | The peer protocol on a loopback port, with keys drawn for it | A second framing on a Unix socket was 70 lines for the same cost |
+| Before the state has arrived | The gateway relays polls too | Otherwise a restarted replica takes the whole storm of handshakes |
+
+Only the replica refuses a request. A gateway whose copy lags asks it and waits, so a slow gateway costs time and no errors.
+
+## What went wrong
+
+- **Sizing by connections.** One gateway per 2,000 connections started seven per replica in a launch, because readers keep idle connections. On a machine with
+  three times more runnable processes than cores, they starved their replicas, each start cost 3 s of CPU, and a round took 42 s. A gateway is now added for load
+  only while each present one uses 60% of a core, which a starved one never does. They also run at a lower priority, whose gain was not measured.
+- **More processes made more entries.** Each replica logged its own passes: 19 of 38 entries a second with 2,000 hosts, and every entry wakes every process.
+  Gateways, replicas and the leader now merge them in three stages, timed by the ledger's clock, which all of them share.
+- **A shedding leader's gateways** followed 30 batches a second for no client. Without polls, one now fetches every 400 ms.
+- **The simulator** first killed a gateway without resetting its connections, as no kernel does. Hosts then waited out their timeouts, and a bound on progress failed.
+
+## Reads
+
+The relayed reads were the larger danger. CPU milliseconds per read with 20,000 hosts, from `python -m benchmarks.read_costs`, one run each on a loaded machine:
+
+| Read | With a view per contribution | With columns |
+|---|---|---|
+| One host's slots, over 12 rounds | 719 | 9 |
+| The latest rounds | 605 | 7 |
+| The head round with its headers | 290 | 36 |
+| A page of its slots | 119 | 5 |
+| A final round with its headers | 66 | 52 |
+| Status | 37 | 12 |
+| A page of a final round's slots | 17 | 0.9 |
+| The first proof of a round | 320 | 211, in slices |
+
+A run of 10,000 rounds of 8 hosts needed no change: every read took at most 3.3 ms. A whole round with its headers still stalls the replica for as long as it takes to encode 4 MB.
