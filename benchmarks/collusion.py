@@ -51,7 +51,7 @@ class CollusionModel(FleetSimulation):
         # The round of each finalized fake.
         self.fake_rounds = []
         self._fakes_per_round = fakes_per_round
-        self._dealt_cards = Counter()
+        self._allocated_counts = Counter()
         self._favourable_rounds = set()
         self._fakes, self._odds_per_key = [], []
         workload = Workload(HOST_COUNT, dropout_rate=DROPOUT_RATE, auditing_share=1)
@@ -101,8 +101,10 @@ class CollusionModel(FleetSimulation):
             self.fake_rounds += [oldest.round_number] * digests.count(FAKE_DIGEST)
             self._fakes = list(filter(self.state.find_contribution, self._fakes))
         for draw in command.draws if isinstance(command, DrawAudits) else ():
-            if draw.kind is DrawKind.CARD:
-                self._dealt_cards[draw.round_number, draw.auditor_indexes[0] < COLLUDER_COUNT] += 1
+            if draw.kind is DrawKind.ALLOCATED:
+                self._allocated_counts[
+                    draw.round_number, draw.auditor_indexes[0] < COLLUDER_COUNT
+                ] += 1
             is_timed = (
                 draw.host_index < COLLUDER_COUNT and draw.round_number in self._favourable_rounds
             )
@@ -153,8 +155,11 @@ class CollusionModel(FleetSimulation):
             * allocation.position_count
             / TOTAL_SHARE
         )
-        own_dealt, other_dealt = self._dealt_cards[number, True], self._dealt_cards[number, False]
-        odds = (own_count - own_dealt) / (allocation.position_count - own_dealt - other_dealt)
+        own_used, other_used = (
+            self._allocated_counts[number, True],
+            self._allocated_counts[number, False],
+        )
+        odds = (own_count - own_used) / (allocation.position_count - own_used - other_used)
         insort(self._odds_per_key, odds / len(colluders))
         return odds / len(colluders) >= self._odds_per_key[2 * len(self._odds_per_key) // 3]
 

@@ -45,7 +45,9 @@ def test_audits_start_before_the_seal_whatever_the_content_and_order_of_the_head
         for host in hosts:
             script.accept_hosts([host], fakes=hosts[:10])
             script.run_planner()
-        return {draw.host_index: draw.auditor_indexes for draw in script.list_draws(DrawKind.CARD)}
+        return {
+            draw.host_index: draw.auditor_indexes for draw in script.list_draws(DrawKind.ALLOCATED)
+        }
 
     expected = draw_auditors(0)
     assert len(expected) == 30 and len(set(expected.values())) > 5

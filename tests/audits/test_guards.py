@@ -177,7 +177,7 @@ def test_only_a_first_draw_uses_the_allocation_and_only_a_secret_and_current_one
         case "no position":
             script.state.rounds[1].audits.allocation.host_indexes = [1000]
             generator = create_generator(script)
-    expected = DrawKind.CARD if change == "none" else DrawKind.FRESH
+    expected = DrawKind.ALLOCATED if change == "none" else DrawKind.FRESH
     assert draw_auditors(generator, contribution).kind is expected
 
 

@@ -1,7 +1,6 @@
 """The latest measurements of each participant, by its row in the table."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from roundledger.ledger.table.compilation import kernel
 from roundledger.ledger.table.layout import IntegerRows, Integers, Records
@@ -22,6 +21,15 @@ def _add_samples(windows: IntegerRows, counts: Integers, rows: Integers, values:
     for offset, row in enumerate(rows):
         windows[row, counts[row] % windows.shape[1]] = values[offset]
         counts[row] += 1
+
+
+@kernel
+def _fill_minimums(windows: IntegerRows, rows: Integers, minimums: Integers) -> None:
+    """NumPy takes ten times as long for so short an axis."""
+    for offset, row in enumerate(rows):
+        minimums[offset] = _UNUSED
+        for value in windows[row]:
+            minimums[offset] = min(minimums[offset], value)
 
 
 class SampleWindows:
@@ -48,8 +56,10 @@ class SampleWindows:
     def get_newest(self, rows: Integers) -> Integers:
         return self._windows[rows, (self._counts[rows] - 1) % self._length]
 
-    def compute_minimum(self, rows: Integers) -> NDArray[np.int64]:
-        return np.asarray(self._windows[rows].min(axis=1))
+    def compute_minimum(self, rows: Integers) -> Integers:
+        minimums = np.zeros_like(rows)
+        _fill_minimums(self._windows, rows, minimums)
+        return minimums
 
     def compute_median(self, row: int) -> int | None:
         """Return the lower one of two middle samples."""

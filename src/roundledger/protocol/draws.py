@@ -39,7 +39,8 @@ class DrawKind(StrEnum):
     """How an auditor came to have an audit."""
 
     # The round's secret decides these three.
-    CARD = "card"
+    ALLOCATED = "card"
+    CARD = ALLOCATED
     FRESH = "fresh"
     REPLACEMENT = "replacement"
     # The leader gave a coverage audit, whose target is predictable, to an auditor with capacity.
@@ -49,7 +50,7 @@ class DrawKind(StrEnum):
     SPARE = "spare"
 
 
-SECRET_KINDS = frozenset({DrawKind.CARD, DrawKind.FRESH, DrawKind.REPLACEMENT})
+SECRET_KINDS = frozenset({DrawKind.ALLOCATED, DrawKind.FRESH, DrawKind.REPLACEMENT})
 # An attacker attracts these by being idle, so their passes only make their signers liable.
 UNCOUNTED_KINDS = frozenset({DrawKind.DUPLICATE, DrawKind.SPARE})
 
@@ -91,7 +92,7 @@ class DrawAudits(Record, frozen=True, tag="draw"):
     # Under block coverage: the value that draws from each block that has ended.
     block_seed: Digest | None = None
     draws: tuple[Draw, ...] = ()
-    # Of the leader's pool, decks and policies. It differs only if the leader's memory is damaged.
+    # Of the leader's pool, allocations and policies. It differs only if its memory is damaged.
     input_digest: Digest | None = None
 
 

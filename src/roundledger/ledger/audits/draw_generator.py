@@ -128,7 +128,7 @@ def _draw_auditors(
         ):
             first_choice = allocated[contribution.host]
         if first_choice != MISSING and is_candidate(table, row, first_choice):
-            drawn[stop], stop, kind = first_choice, stop + 1, KindCode.CARD
+            drawn[stop], stop, kind = first_choice, stop + 1, KindCode.ALLOCATED
         else:
             kind = KindCode.REPLACEMENT if contribution.replacement_count else KindCode.FRESH
             for _ in range(draw_counts[offset]):

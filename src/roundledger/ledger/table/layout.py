@@ -62,7 +62,7 @@ class KindCode(IntEnum):
     """A `DrawKind`. The passes of those from `DUPLICATE` on do not count."""
 
     NONE = 0
-    CARD = auto()
+    ALLOCATED = auto()
     FRESH = auto()
     REPLACEMENT = auto()
     BALANCED = auto()

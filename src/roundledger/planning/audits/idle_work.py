@@ -3,6 +3,7 @@
 The leader chooses these auditors, so their passes never count. Their challenges do.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Set
 from itertools import islice
 from typing import NamedTuple
@@ -35,7 +36,7 @@ from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
 from roundledger.planning.audits.weights import Devices
 from roundledger.protocol.draws import Draw
-from roundledger.protocol.identifiers import ContributionId, ParticipantIndex, RoundNumber
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
@@ -83,8 +84,8 @@ class IdleWork:
         self._estimator = estimator
         self._live_indexes = live_indexes
         self._predictor = AnswerPredictor(state)
-        # The number of duplicates of each.
-        self._unanswered: dict[ContributionId, int] = {}
+        self._unanswered_ids = np.zeros(0, np.int64)
+        self._duplicate_counts: Counter[int] = Counter()
         # Parts of two arrays: the ids of contributions with one pass, and their secret numbers.
         self._unrepeated: list[tuple[Integers, Integers]] = []
         self._last_plan_ms = state.time_ms
@@ -100,7 +101,8 @@ class IdleWork:
     def add_unanswered(self, rows: Integers, time_ms: int) -> None:
         table = self._state.table
         self._predictor.record_acceptances(table.contributions["executor"][rows], time_ms)
-        self._unanswered |= dict.fromkeys(table.list_ids(self._select_enabled(rows, True)), 0)
+        ids = self._select_enabled(rows, includes_sampled=True) + table.first_id
+        self._unanswered_ids = np.concatenate((self._unanswered_ids, ids))
 
     def add_unrepeated(self, rows: Integers) -> None:
         """In a sampled round, idle capacity is better spent on unaudited contributions."""
@@ -182,12 +184,13 @@ class IdleWork:
     def _list_unanswered(self) -> Integers:
         """Also forget the others."""
         table = self._state.table
-        rows = table.find_rows(np.fromiter(self._unanswered, np.int64))
-        rows = rows[rows != MISSING]
+        rows = table.find_rows(np.sort(self._unanswered_ids))
+        rows = rows[(rows != MISSING) & (np.diff(rows, prepend=MISSING) != 0)]
         is_pending = table.contributions["phase"][rows] == AuditPhase.PENDING.value
         rows = rows[is_pending & (table.arrays.orders[RowSet.PENDING.value, rows] != 0)]
         rows = rows[select_unanswered(table, rows)]
-        self._unanswered = {key: self._unanswered[key] for key in table.list_ids(rows)}
+        self._unanswered_ids, counts = rows + table.first_id, self._duplicate_counts
+        self._duplicate_counts = Counter({i: counts[i] for i in counts if i >= table.first_id})
         return np.asarray(rows)
 
     def _list_without_slot(self, auditors: Integers, round_number: int) -> Integers:
@@ -244,14 +247,17 @@ class IdleWork:
             if number not in candidates:
                 candidates[number] = self._list_without_slot(fast, number).tolist()
             _drop_leading(auditors := candidates[number], taken)
-            if not auditors or self._unanswered[key := table.first_id + row] == MAX_DUPLICATE_COUNT:
+            if (
+                not auditors
+                or self._duplicate_counts[key := table.first_id + row] == MAX_DUPLICATE_COUNT
+            ):
                 continue
             min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices.duties.item(auditors[0]))
             if answer_ms - max(finishes_ms.item(auditors[0]), limit_ms) < min_gain * round_ms:
                 continue
             if choice := self._take_auditor(row, KindCode.DUPLICATE, auditors):
                 taken.add(choice.auditor)
-                self._unanswered[key] += 1
+                self._duplicate_counts[key] += 1
                 yield choice
 
     def _list_spares(self, is_available: Mask, max_count: int) -> list[_Choice]:

@@ -166,7 +166,7 @@ class Dealer:
             return None
         self._refresh_caches()
         if (card := self._find_card(contribution)) is not None:
-            return build_draw(state, contribution, DrawKind.CARD, card)
+            return build_draw(state, contribution, DrawKind.ALLOCATED, card)
         audit = state.audits.find_audit(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
         drawn: list[ParticipantIndex] = []
