@@ -3,7 +3,11 @@
 import msgspec
 import pytest
 
-from roundledger.owner.forecast.capacity import DAYS_PER_MONTH
+from roundledger.owner.forecast.capacity import DAYS_PER_MONTH, estimate_load
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.resources import forecast_resources
+from roundledger.owner.settings import CodecSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from tests.owner.test_work_sizing import build_report
 from tests.support.commands import run_failing, run_json
 
@@ -88,3 +92,32 @@ def test_machine_reports_set_the_steps_and_the_speeds(tmp_path):
     expected_share = report["pace"] * report["work_size"]["useful_share"]
     assert report["useful_share"] == pytest.approx(expected_share, rel=0.02)
     assert "excludes" in run_failing("plan", *options, "--compute-seconds=5")
+
+
+@pytest.mark.parametrize(
+    ("host_count", "parameter_count", "stripe_count", "round_seconds", "core_seconds", "mebibytes"),
+    [
+        (30, 143_360, 1, 20, 13.0, 1825),
+        (600, 143_360, 1, 20, 27.7, 1958),
+        (600, 1_146_880, 8, 20, 56.3, 2408),
+        (600, 20_000_000, 1, 24, 35.1, 2796),
+        (200, 100_000_000, 2, 24, 37.1, 5724),
+        (30, 200_000_000, 3, 24, 31.3, 9116),
+    ],
+)
+def test_unit_costs_reproduce_the_measured_runs(
+    host_count, parameter_count, stripe_count, round_seconds, core_seconds, mebibytes
+):
+    """The rows are those of journal/sizing-the-servers.md."""
+    codec = CodecSettings(**msgspec.structs.asdict(LARGE_MODEL_CODEC))
+    training = TrainingSettings(
+        "synthetic",
+        stripe_count=stripe_count,
+        program_settings={"parameter_count": parameter_count},
+        update_codec=codec,
+        delta_codec=codec,
+    )
+    settings = RunSettings(training=training, rounds=RoundSettings(round_seconds=round_seconds))
+    recipe, workload = training.build_recipe(), Workload(host_count, auditing_share=1)
+    load = estimate_load(settings, recipe, workload, forecast_resources(settings, workload, recipe))
+    assert load == pytest.approx((core_seconds, mebibytes * 2**20), rel=0.2)

@@ -14,33 +14,36 @@ from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.settings import MAX_NODE_COUNT, RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.rpc import NodeRole
 
 DAYS_PER_MONTH = 365.25 / 12
 GIGABYTE, TERABYTE = 1e9, 1e12
 # Most of a round's work falls into its last third, and a machine may have to catch up.
 MAX_MEAN_LOAD = 1 / 3
-MAX_MEMORY_SHARE = 0.8
+# The peak of a rollback takes the rest.
+MAX_MEMORY_SHARE = 0.7
 
 
 @dataclass(frozen=True)
 class UnitCosts:
     """Every measured coefficient. `python -m benchmarks.real_size` gives the totals."""
 
-    # CPU seconds of one node per second, and per contribution.
-    idle_load: float = 0.02
-    replica_contribution_seconds: float = 0.006
-    follower_contribution_seconds: float = 0.003
-    # CPU seconds of each copy: per stripe of an update, per gigabyte of updates, and per round and
-    # billion parameters.
-    stripe_upload_seconds: float = 0.003
-    update_gigabyte_seconds: float = 8.0
-    step_gigaparameter_seconds: float = 25.0
-    # CPU seconds per gigabyte that is sent to hosts or to an archive.
-    sent_gigabyte_seconds: float = 1.0
-    process_bytes: float = 250e6
+    # The cores that a replica, any other node and a copy of a stripe use without contributions.
+    replica_load: float = 0.133
+    follower_load: float = 0.047
+    stripe_load: float = 0.008
+    # CPU seconds per contribution, of each of the same three.
+    replica_contribution_seconds: float = 0.0047
+    follower_contribution_seconds: float = 0.0014
+    stripe_contribution_seconds: float = 0.002
+    # CPU seconds of each copy: per gigabyte of updates, and per round and billion parameters.
+    update_gigabyte_seconds: float = 7.3
+    step_gigaparameter_seconds: float = 20
+    # CPU seconds per gigabyte that is sent to hosts or to a bucket. This one is an estimate.
+    sent_gigabyte_seconds: float = 1
+    node_bytes: float = 270e6
     # Of each copy.
-    parameter_bytes: float = 28.0
+    stripe_bytes: float = 20e6
+    parameter_bytes: float = 13
 
 
 UNIT_COSTS = UnitCosts()
@@ -77,7 +80,7 @@ class Prices:
 
 
 class CapacityForecast(Struct, frozen=True):
-    # Of all replicas and aggregators together, without the referees' re-executions.
+    # Of all nodes together, without the referees' re-executions.
     core_seconds_per_round: float
     core_count: int
     memory_bytes: int
@@ -107,24 +110,30 @@ def estimate_load(
 ) -> tuple[float, float]:
     """Return the CPU seconds per round and the memory of all nodes in `settings.cluster`."""
     placement = plan_placement(settings.cluster, recipe.stripe_count)
-    roles = [node.role for node in placement.nodes]
-    replica_count, aggregator_count = map(roles.count, (NodeRole.REPLICA, NodeRole.AGGREGATOR))
-    copy_count = len(placement.stripe_groups[0])
+    node_count, replica_count = len(placement.nodes), settings.cluster.count_replicas()
+    follower_count, copy_count = node_count - replica_count, len(placement.stripe_groups[0])
+    idle_load = (
+        replica_count * costs.replica_load
+        + follower_count * costs.follower_load
+        + copy_count * recipe.stripe_count * costs.stripe_load
+    )
     contribution_seconds = (
         replica_count * costs.replica_contribution_seconds
-        + aggregator_count * costs.follower_contribution_seconds
-        + copy_count * recipe.stripe_count * costs.stripe_upload_seconds
+        + follower_count * costs.follower_contribution_seconds
+        + copy_count * recipe.stripe_count * costs.stripe_contribution_seconds
         + copy_count * resources.update_bytes / GIGABYTE * costs.update_gigabyte_seconds
     )
     sent_bytes = _count_sent_bytes(settings, resources) / resources.rounds_per_day
     core_seconds = (
-        len(roles) * costs.idle_load * settings.rounds.round_seconds
+        idle_load * settings.rounds.round_seconds
         + workload.contribution_count * contribution_seconds
         + copy_count * recipe.parameter_count / 1e9 * costs.step_gigaparameter_seconds
         + sent_bytes / GIGABYTE * costs.sent_gigabyte_seconds
     )
-    state_bytes = copy_count * recipe.parameter_count * costs.parameter_bytes
-    return core_seconds, len(roles) * costs.process_bytes + state_bytes
+    state_bytes = copy_count * (
+        recipe.stripe_count * costs.stripe_bytes + recipe.parameter_count * costs.parameter_bytes
+    )
+    return core_seconds, node_count * costs.node_bytes + state_bytes
 
 
 def forecast_capacity(

@@ -1,0 +1,39 @@
+# Sizing the servers
+
+**Problem.** `plan` gave bytes per day, but an owner has to order machines. A new user could not tell from it how many servers, how much memory or what monthly bill a run of 1.2 billion parameters needs.
+
+| Option | Outcome |
+|---|---|
+| Run a short benchmark in `plan` | Rejected. It takes minutes, on the owner's laptop instead of the servers |
+| Scale one full-size run | Rejected. Costs that do not grow with the model are most of a small run's and a third of a large one's |
+| **A linear model with one table of unit costs** | Chosen: `UnitCosts` in `owner/forecast/capacity.py` |
+
+## Measurements
+
+`python -m benchmarks.real_size --mixed-fleet --rounds 2` with the options below: three replicas, three aggregators and a referee, TLS, no archive. The six runs shared one machine with 32 AMD EPYC cores,
+three times. The table has the medians. The highest of three totals was up to 20% above the lowest.
+
+| Hosts | Parameters | Stripes | Round, s | Core-seconds per round: replicas, aggregators, referee | MiB | Model over measured CPU |
+|---|---|---|---|---|---|---|
+| 30 | 143,360 | 1 | 20 | 8.4, 3.7, 0.8 | 1,825 | 1.00 |
+| 600 | 143,360 | 1 | 20 | 16.7, 9.3, 1.5 | 1,958 | 1.00 |
+| 600 | 1,146,880 | 8 | 20 | 20.5, 34.0, 1.8 | 2,408 | 1.00 |
+| 600 | 20 million | 1 | 24 | 17.9, 15.7, 1.6 | 2,796 | 1.02 |
+| 30 | 200 million | 3 | 24 | 10.3, 19.9, 1.0 | 9,116 | 1.00 |
+| 200 | 100 million | 2 | 24 | 14.4, 21.5, 1.2 | 5,724 | 0.95 |
+
+The first five rows gave the coefficients, so only the last one tests them. The split of a stripe's cost into an idle part and one per contribution is a guess, as is the cost of sending.
+An archive's work is not in these runs.
+
+**Wrong guesses.** The first table came from a profile of release 0.3.0. It had an idle replica at 0.02 cores instead of 0.13, and no memory per stripe, which missed the third row by 21%.
+A first calibration on four busy cores lost up to half of its goodput, and was discarded.
+
+## Slack
+
+Most uploads arrive in the last third of a round, so the mean load stays below a third of the cores. A rollback needs up to 18.5 bytes per parameter and copy instead of 13, so the memory stays below 70%.
+The disk, the bandwidth and the cost are calculated from the formats' sizes, and were not compared with a bill.
+
+## Stripes
+
+Rounding the stripes up to a multiple of the machines would have given 1.2 billion parameters on five machines 20 stripes instead of 16: a quarter more of the cost per stripe, against an imbalance of 4%.
+`init` therefore adds stripes only while the fullest machine would hold over 1.25 times the mean.
