@@ -4,6 +4,7 @@ If a rule has changed on purpose, see the docstring of this package.
 """
 
 import lzma
+from random import Random
 
 import pytest
 
@@ -16,6 +17,7 @@ from roundledger.protocol.rules import LATEST_REVISION
 from tests.compatibility.generate_version2_ledgers import record_ledger
 from tests.compatibility.test_released_transition import LEDGERS_PATH, Ledgers
 from tests.oracle.description import describe_frozen_state, describe_state
+from tests.oracle.extension import iterate_extended_entries
 from tests.oracle.frozen import state as frozen_state
 from tests.oracle.frozen import transition as frozen_transition
 from tests.simulation.scenario import Scenario
@@ -49,6 +51,12 @@ def test_simulated_ledgers(feature_name):
     scenario = Scenario(1, feature_name=feature_name, rules_name="selective")
     scenario.run()
     compare_transitions(scenario.simulation.run.signed_manifest, scenario.simulation.monitor.log)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_draws_passes_and_timeouts_that_no_leader_would_log(seed):
+    manifest, steps = record_ledger(seed, seed % (LATEST_REVISION + 1))
+    compare_transitions(manifest, iterate_extended_entries(manifest, steps, Random(seed)))
 
 
 def test_comparison_sees_a_changed_rule(monkeypatch):

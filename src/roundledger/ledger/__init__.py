@@ -11,6 +11,8 @@ Start at `transition`, which applies an entry to the `state` through these rules
     revisions                        from which entry on changed rules apply
     rollback, bases                  what a verdict undoes, and which bases it taints
 
+The state's parts are `round_state`, `audits.state` and `table`.
+
 The other modules only read the state:
 
     authentication, certification    the signatures in an entry, and what replicas cosign

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from roundledger.ledger.audits.state import RoundAudits
 from roundledger.ledger.table.layout import MISSING, Integers
+from roundledger.ledger.table.mappings import SlotContributions
 from roundledger.ledger.table.storage import Table
-from roundledger.ledger.table.views import Contribution, SlotContributions, list_contributions
+from roundledger.ledger.table.views import Contribution, list_contributions
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest

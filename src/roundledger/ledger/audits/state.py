@@ -10,9 +10,9 @@ from msgspec import Struct, field
 
 from roundledger.ledger.table.layout import AuditPhase as AuditPhase
 from roundledger.ledger.table.layout import Integers, RowSet
+from roundledger.ledger.table.mappings import AuditQueues, AuditSet
 from roundledger.ledger.table.storage import RoundRows, Table
 from roundledger.ledger.table.views import Audit as Audit
-from roundledger.ledger.table.views import AuditQueues, AuditSet
 from roundledger.protocol.beacon import ChainDerivation
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest

@@ -4,7 +4,7 @@ A view is created on demand, so compare views with `==`. It costs about 1 µs an
 more: a scan of a whole round uses the columns instead.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from enum import Enum, IntEnum
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -19,7 +19,6 @@ from roundledger.ledger.table.layout import (
     Integers,
     KindCode,
     ReasonCode,
-    RowSet,
     Status,
 )
 from roundledger.ledger.table.operations import add_assignment
@@ -350,79 +349,3 @@ def get_contribution(table: Table, row: int) -> Contribution:
 
 def list_contributions(round_rows: RoundRows, rows: Integers) -> list[Contribution]:
     return [Contribution(round_rows, key) for key in round_rows.table.list_ids(rows)]
-
-
-class SlotContributions(Mapping[ParticipantIndex, Contribution]):
-    """The contributions that fill a round's slots, by host index, in order of acceptance."""
-
-    def __init__(self, rows: RoundRows, ids: Mapping[ParticipantIndex, ContributionId]) -> None:
-        self._rows, self._ids = rows, ids
-
-    def __getitem__(self, host_index: ParticipantIndex) -> Contribution:
-        return Contribution(self._rows, self._ids[host_index])
-
-    def __iter__(self) -> Iterator[ParticipantIndex]:
-        return iter(self._ids)
-
-    def __len__(self) -> int:
-        return len(self._ids)
-
-
-class AuditSet(Mapping[ContributionId, Audit]):
-    """The audits of one `RowSet`, by contribution id, in order of insertion."""
-
-    def __init__(self, table: Table, row_set: RowSet) -> None:
-        self._table, self._row_set = table, row_set
-
-    def __contains__(self, key: Any) -> bool:
-        table = self._table
-        row = key - table.first_id
-        return 0 <= row < table.row_count and table.arrays.orders.item(self._row_set, row) != 0
-
-    def __getitem__(self, key: ContributionId) -> Audit:
-        if key not in self:
-            raise KeyError(key)
-        table = self._table
-        return Audit(table.get_round_rows(table.columns["round_number"][key - table.first_id]), key)
-
-    def __iter__(self) -> Iterator[ContributionId]:
-        return iter(self._table.list_ids(self._table.list_members(self._row_set)))
-
-    def __len__(self) -> int:
-        return self._table.count_members(self._row_set)
-
-
-class AuditQueues(Mapping[ParticipantIndex, list[ContributionId]]):
-    """The ids of each auditor's pending audits, in order of assignment, unless it has none."""
-
-    def __init__(self, table: Table) -> None:
-        self._table = table
-
-    def __getitem__(self, auditor_index: ParticipantIndex) -> list[ContributionId]:
-        if not (ids := self.list_ids(auditor_index)):
-            raise KeyError(auditor_index)
-        return ids
-
-    def __iter__(self) -> Iterator[ParticipantIndex]:
-        return iter(self._table.list_indexes(self._list_auditors()))
-
-    def __len__(self) -> int:
-        return len(self._list_auditors())
-
-    def get(self, auditor_index: ParticipantIndex, default: Any = None) -> Any:
-        """Most polls find no queue, and the inherited method would raise an exception for each."""
-        return self.list_ids(auditor_index) or default
-
-    def list_ids(self, auditor_index: ParticipantIndex) -> list[ContributionId]:
-        table = self._table
-        if (auditor := table.participant_rows.get(auditor_index)) is None:
-            return []
-        columns = table.participant_columns
-        start, stop = columns["start"][auditor], columns["stop"][auditor]
-        if start == stop:
-            return []
-        return [table.first_id + row for row in table.arrays.queues[start:stop].tolist()]
-
-    def _list_auditors(self) -> Integers:
-        participants = self._table.participants
-        return np.flatnonzero(participants["start"] != participants["stop"])
