@@ -57,3 +57,6 @@ Hardware scatters and separate totals for the two signs were estimated to gain u
 
 **Dense payloads** had the same fault in another form. Each one streamed four arrays of 512 KiB, and hashed every sketch sign again. A chunk's factors are now computed once per batch.
 For 100 KB of int8 in batches of 64, the screens fell from 224 and 230 µs to 64 and 66, and the addition from 23 and 20 to 11 and 13.
+
+**The leverage still doubles an addition.** Removing its parts in turn gave 0.2 ms for fetching the moments and 0.4 ms for the roots and the segmented sum. Skipping the sum's three longest
+steps unless a group has more than eight entries gave 1.04 to 1.13 ms against 1.00 to 1.32, which is within the noise, so it was dropped.
