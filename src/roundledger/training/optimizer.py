@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.schedule import compute_rate_ppm
-from roundledger.training.codecs.base import Accumulator, Int32Array
+from roundledger.training.codecs.base import EPSILON, Accumulator, Int32Array
 from roundledger.training.intrinsics import prefer_wide_vectors
 from roundledger.training.jit import jit
 
@@ -24,7 +24,6 @@ WEIGHT_FRACTION_BITS = 16
 MEAN_MULTIPLIER = 16
 FIRST_MOMENT_ROUNDS = 4
 SECOND_MOMENT_ROUNDS = 32
-EPSILON = 16
 MAX_RESIDUAL = 2**15 - 1
 # Rates have this many more fraction bits than the weights, so that a step is rounded only once.
 RATE_FRACTION_BITS = 10

@@ -28,6 +28,8 @@ Accumulator = NDArray[np.int32] | NDArray[np.int64]
 MAX_MAGNITUDE = 2**20
 SCALE_BYTES = 2
 MAX_STORED_SCALE = 2**16 - 1
+# The outer optimizer adds this to its denominators, which the kernels of the leverage compute too.
+EPSILON = 16
 # 512 KiB of int32 values, which stay in the L2 cache while a batch of payloads is added to them.
 BLOCK_PARAMETERS = 32 * CHUNK_PARAMETERS
 

@@ -10,9 +10,8 @@ from typing import Any
 from llvmlite import ir  # type: ignore[import-untyped]
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
-from roundledger.training.codecs.base import SCALE_BYTES
+from roundledger.training.codecs.base import EPSILON, SCALE_BYTES
 from roundledger.training.jit import Intrinsic, has_cpu_feature
-from roundledger.training.optimizer import EPSILON
 
 CAPACITY, LOW_BITS, FIELD_BITS = 57, 6, 7
 RECORD_BYTES, FIELDS_OFFSET = 67, 17
