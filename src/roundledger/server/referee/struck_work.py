@@ -18,10 +18,9 @@ from roundledger.protocol.identifiers import ContributionId, RoundNumber
 MIN_CHECK_ROUND_FRACTION = 1 / 20
 # From this many round lengths of queued work on, the presumptions that cost little are made.
 BUSY_ROUND_COUNT = 1
-# The checks of several keys may take this share of a challenge window, or this many round lengths.
+# The checks of several keys may take a challenge window, or this many round lengths.
 # A longer queue feeds itself: each later conviction strikes the rounds that it keeps from finality.
-MAX_QUEUE_WINDOW_FRACTION = 3 / 4
-MIN_QUEUE_ROUND_COUNT = 3
+MIN_QUEUE_ROUND_COUNT = 4
 
 
 class StruckWork(NamedTuple):
@@ -80,8 +79,7 @@ def select_presumed_work(
     # By the round that they would taint: the checks that the selection leaves necessary.
     numbers = sorted(filter(None, (item.influenced_round for item in unchecked)))
     numbers = [number for number in numbers if not first_round or number < first_round]
-    window_ms = MAX_QUEUE_WINDOW_FRACTION * state.policy.window_ms
-    max_count = int(max(window_ms, MIN_QUEUE_ROUND_COUNT * round_ms) / check_ms)
+    max_count = int(max(state.policy.window_ms, MIN_QUEUE_ROUND_COUNT * round_ms) / check_ms)
     is_shared = len({item.header.body.executor_index for item in unchecked}) > 1
     if is_shared and len(numbers) > max_count:
         first_round = numbers[max_count]
