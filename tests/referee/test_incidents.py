@@ -54,8 +54,12 @@ class Incident:
     def _record_entry(self, outcome):
         state = self.cluster.observer.state
         self.counts[type(outcome.command)] += not outcome.rejection
+        if isinstance(outcome.command, entries.Accept) and any(
+            item.body.executor_index in self.faulty_indexes for item in outcome.command.headers
+        ):
+            self.acceptance_ms = state.time_ms
         if any(item.log_index == state.log_index for item in state.convictions.values()):
-            self._conviction_ms = state.time_ms
+            self.conviction_ms = state.time_ms
 
     def run(self, behaviors=WRONG_VALUE, export_path=None):
         return self.cluster.loop.run(self._run_scenario(behaviors, export_path))
@@ -83,9 +87,7 @@ class Incident:
 
     def measure_delay_rounds(self):
         """Return the round lengths from the last conviction until the run is complete."""
-        return (
-            self.cluster.observer.final_rounds[-1].finalized_ms - self._conviction_ms
-        ) / ROUND_MS
+        return (self.cluster.observer.final_rounds[-1].finalized_ms - self.conviction_ms) / ROUND_MS
 
 
 def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
@@ -117,9 +119,9 @@ def test_referees_share_the_checks():
     assert max(counts) <= 0.8 * incident.counts[entries.RecordVerdict]
 
 
-def test_key_that_is_still_faulty_after_its_probation_taints_nothing():
-    """Its auditors would challenge only after the commit."""
-    incident = Incident(faulty_count=1, check_rounds=0.2, last_round=12)
+def test_key_that_is_still_faulty_after_its_probation_is_convicted_after_one_execution():
+    """Its auditor would not even have sent a hint by then."""
+    incident = Incident(faulty_count=1, check_rounds=0.55, last_round=14)
     start_participant = incident.cluster.start_participant
 
     def start_slow_auditor(index, behaviors, **options):
@@ -130,7 +132,7 @@ def test_key_that_is_still_faulty_after_its_probation_taints_nothing():
     state = incident.run((CorruptOperation(first_round=2), StaySilent()))
     [return_entry] = state.audits.pardons[HONEST_COUNT]
     assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
-    assert state.taints and all(item.log_index < return_entry.log_index for item in state.taints)
+    assert incident.conviction_ms - incident.acceptance_ms < 0.7 * ROUND_MS
 
 
 def create_script(host_count):

@@ -5,6 +5,7 @@ from contextlib import suppress
 from roundledger.protocol.amendments import Amendments, TrainingChange
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.orders import (
+    AmendSchedule,
     AmendTraining,
     ExcludeData,
     InviteSelection,
@@ -15,6 +16,7 @@ from roundledger.protocol.orders import (
     Withdraw,
 )
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.takedowns import (
     ChunkRange,
     RemovedChunks,
@@ -67,8 +69,12 @@ async def take_data_down(injector):
 
 
 async def amend_training(injector):
+    """Change the local steps, or the learning rate."""
     if injector.simulation.monitor.state.rules.amends_training:
-        action = AmendTraining(TrainingChange(local_steps=injector.random.randint(2, 5)))
+        local_steps = injector.random.randint(2, 7)
+        action = AmendTraining(TrainingChange(local_steps=local_steps))
+        if local_steps > 5:
+            action = AmendSchedule(Schedule(peak_ppm=injector.random.randint(1, 16) * 500_000))
         injector.record_fault("training_amendment", action)
         await injector.simulation.submit_order(action)
 

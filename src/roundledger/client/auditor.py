@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple, cast
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import AuditPassed, ChallengeOpened, RequestFailed
 from roundledger.client.priorities import LoadPriorities
@@ -62,6 +63,12 @@ HINT_TIMEOUT_MS = 5_000
 # A hint saves one execution, and can cost the fraud proof. An execution must exceed both of these.
 MIN_HINTED_ROUND_FRACTION = 1 / 10
 MIN_HINTED_EXECUTION_MS = 250
+
+
+def needs_head_start(engine: ComputeEngine, round_ms: int) -> bool:
+    """Return whether executions take so long that the referee should not wait for a challenge."""
+    execution_ms = 1000 * engine.estimate_speed().contribution_seconds
+    return execution_ms >= max(MIN_HINTED_EXECUTION_MS, MIN_HINTED_ROUND_FRACTION * round_ms)
 
 
 async def reexecute_header(
@@ -309,9 +316,7 @@ class Auditor:
     def _send_hints(self, task: AuditTask) -> None:
         """Let the referees start while this machine repeats its execution. Nothing is retried."""
         context = self._context
-        execution_ms = 1000 * context.engine.estimate_speed().contribution_seconds
-        min_ms = MIN_HINTED_ROUND_FRACTION * context.resources.round_ms
-        if execution_ms < max(MIN_HINTED_EXECUTION_MS, min_ms):
+        if not needs_head_start(context.engine, context.resources.round_ms):
             return
         hint = Hint(
             auditor_index=context.participant_index,

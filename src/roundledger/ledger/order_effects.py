@@ -73,6 +73,11 @@ def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> N
     action = signed_order.body.action
     _check_withdrawn_trust(state, action)
     check_order(state, signed_order)
+    if isinstance(action, orders.AmendSchedule):
+        try:
+            action.schedule.check_peak(state.manifest.recipe.optimizer.rate_shift)
+        except ValueError as error:
+            raise RejectedCommandError(str(error)) from error
     if isinstance(action, orders.RemoveData):
         check_pending_rechecks(state, action)
         check_unlisted_cases(state)

@@ -218,3 +218,4 @@ class RecipeV2(Recipe, frozen=True):
         super().__post_init__()
         if not self.schedules or self.schedules[0].first_step != 1:
             raise ValueError("schedules must start with first_step=1")
+        self.schedules[0].check_peak(self.optimizer.rate_shift)

@@ -43,6 +43,7 @@ class LedgerChecker:
         )
         self._interpreter.apply_entry(encoded_entry, decision)
         self._oracle.amendments = self.timeline.states[-1].terms.amendments
+        self._oracle.schedules = self.timeline.states[-1].terms.schedules
         self._compare_state()
         command = None if outcome.rejection else outcome.command
         match command:

@@ -7,6 +7,7 @@ from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.digests import hash_object
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import Execution
+from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
 from tests.simulation.checkers import require_condition
 
@@ -21,6 +22,8 @@ class Oracle:
         self._results = {}
         # Those of the model. A round's amendments are fixed once it has opened.
         self.amendments = NO_AMENDMENTS
+        # (first round, schedule) of each amendment.
+        self.schedules = ()
         # What clients uploaded, true or not, by header and stripe index.
         self.uploads = {}
 
@@ -52,6 +55,8 @@ class Oracle:
         """Make the round the head of the lineage, and return its stripe results."""
         del self.lineage[round_number:]
         head = copy.copy(self.lineage[-1])
+        if schedules := [item for number, item in self.schedules if number <= round_number]:
+            head.program = load_program(self._run.manifest.recipe.append_schedules(schedules))
         results = head.apply_executions(map(self._build_execution, headers))
         self.lineage.append(head)
         self._bases[round_number + 1, head.weights.digest] = head

@@ -57,6 +57,7 @@ def list_cases(
     suspected: Iterable[Case] = (),
     hinted: Iterable[Case] = (),
     share: Share = WHOLE_SHARE,
+    checks_probation: bool = False,
 ) -> list[Case]:
     """Put first what is most likely a fake on which hosts are training, then what holds finality.
 
@@ -78,7 +79,7 @@ def list_cases(
     urgent_groups = (
         (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
-        map(build_case, _iterate_first_probation_work(state)),
+        map(build_case, _iterate_first_probation_work(state) if checks_probation else ()),
         disputed[_Urgency.HOLDS_ROUNDS],
         sorted(holding, key=lambda case: case.slot.round_number),
         disputed[_Urgency.HOLDS_NOTHING],
