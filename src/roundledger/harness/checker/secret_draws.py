@@ -106,7 +106,7 @@ class SecretDraws(Draws):
             is_public = (
                 timeline.states[-1].final.round_number < draw.round_number <= self._revealed_round
             )
-            if is_public and draw.kind is DrawKind.CARD:
+            if is_public and draw.kind is DrawKind.ALLOCATED:
                 message = f"{log_index=} deals a card from a deck that is already public"
                 self._log.add_violation(Check.BEACON_DRAWS, message)
             if accepted := timeline.find_contribution(draw.contribution_id):

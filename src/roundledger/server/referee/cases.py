@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.audits.hooks import has_pending_audit
-from roundledger.ledger.audits.pardons import PROBATION_CONTRIBUTION_COUNT, list_replayable_records
+from roundledger.ledger.audits.pardons import list_replayable_records
 from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
 from roundledger.server.referee.struck_work import list_presumed_headers, list_unchecked_work
 
@@ -124,8 +125,12 @@ def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:
 def _iterate_first_probation_work(state: LedgerState) -> Iterator[SignedHeader]:
     """A machine that is still faulty is then convicted before hosts train on its update."""
     for index in filter(state.audits.is_on_probation, state.audits.probations):
-        if state.participants[index].audits.probation_count == PROBATION_CONTRIBUTION_COUNT - 1:
-            for round_ in state.rounds.values():
-                item = round_.find_contribution(index)
-                if item and not item.is_reexecuted and has_pending_audit(state, item):
-                    yield item.signed_header
+        return_round = (
+            state.audits.pardons[index][-1].last_round if index in state.audits.pardons else 0
+        )
+        # It may return in time for the open round.
+        rounds = (state.rounds.get(RoundNumber(return_round + offset)) for offset in (0, 1))
+        records = (round_.find_contribution(index) for round_ in filter(None, rounds))
+        item = next(filter(None, records), None)
+        if item and not item.is_reexecuted and has_pending_audit(state, item):
+            yield item.signed_header
