@@ -16,7 +16,7 @@ function verifyExport(directory, ownerKey) {
   const certificate = verifyCertificate(readFileSync(join(directory, "certificate.proof")), ownerKey);
   const { run } = certificate;
   const manifestBytes = readFileSync(join(directory, "manifest.bin"));
-  const [manifest] = decodeRecordFile("export", manifestBytes, [1, 2]);
+  const [manifest] = decodeRecordFile("export", manifestBytes, [1, 2, 3]);
   ensureCertified("manifest", manifest, run.signedManifest);
 
   const entries = readEntries(directory, certificate.logIndex);

@@ -10,6 +10,7 @@ from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2, Rederivation
 from roundledger.server.aggregator import sizes
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.training.sum_coding import MAGIC
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
@@ -73,6 +74,8 @@ def test_the_sums_and_the_struck_updates_replay_a_rollback(tmp_path, monkeypatch
         return len(retained)
 
     retained_count = cluster.loop.run(run_scenario())
+    assert (tmp_path / "manifest.bin").read_bytes().startswith(b"roundledger export 3\n")
+    assert all(path.read_bytes().startswith(MAGIC) for path in tmp_path.rglob("*.sum.bin"))
     report = replay_export(tmp_path, from_sums=True)
     assert report.checked_counts["retained_commits"] == retained_count
     assert not report.checked_counts["reexecuted_contributions"]

@@ -21,7 +21,6 @@ from roundledger.owner.signing import Owner, read_order_file
 from roundledger.protocol.orders import EndRun
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings
-from roundledger.verify.export_directory import EXPORT_VERSION
 from tests.cluster.support import ProcessRun
 from tests.compatibility.generate import ACCUSED, DISPUTED_ROUND, EQUIVOCATOR, FORGER, VOLUNTEER
 from tests.support.commands import run_command, run_failing, run_json
@@ -141,7 +140,7 @@ def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     assert (
         (root / "resumed/manifest.bin")
         .read_bytes()
-        .startswith(b"roundledger export %d\n" % (EXPORT_VERSION if version > 1 else 1))
+        .startswith(b"roundledger export %d\n" % version)
     )
     for path in (root / "export/updates").iterdir():
         assert (root / "resumed/updates" / path.name).read_bytes() == path.read_bytes()

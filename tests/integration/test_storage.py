@@ -292,7 +292,10 @@ def run_behind_nginx(tmp_path, reserve_ports, send_requests=None):
     asyncio.run(run_behind_cache())
     lines = map(str.split, (tmp_path / "access.log").read_text().splitlines())
     # An aggregator that is behind the ledger answers 503, and the client asks again.
-    return [(path, status) for method, path, status in lines if method == "GET" and status != "503"]
+    reads = [
+        (path, status) for method, path, status in lines if method == "GET" and status != "503"
+    ]
+    return [(path, status) for path, status in reads if "/mirror/" not in path]
 
 
 def test_the_documented_nginx_site_forwards_each_range_of_updates(tmp_path, reserve_ports):

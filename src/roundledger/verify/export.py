@@ -176,6 +176,7 @@ async def _update_directory(
 
     await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
     await asyncio.to_thread(exporter.record_lost_deltas)
+    await asyncio.to_thread(directory.write_manifest)  # New sums raise its version.
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     await asyncio.to_thread(write_index, directory, exporter.snapshots)

@@ -207,7 +207,10 @@ class ExportDirectory:
 
     def write_manifest(self) -> None:
         record = _ManifestFile(self.run.signed_manifest)
-        version = EXPORT_VERSION if self.run.manifest.format_version > 1 else 1
+        version = min(2, self.run.manifest.format_version)
+        # Verifiers of the earlier versions can still read an export without sums.
+        if any(self.root.glob(f"{UPDATES_NAME}/*.sum.bin")):
+            version = EXPORT_VERSION
         write_record_file(self.root / MANIFEST_NAME, "export", record, version=version)
 
     def write_segment(self, first_index: int, entries: Sequence[bytes]) -> None:
