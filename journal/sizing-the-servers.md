@@ -11,7 +11,7 @@
 ## Measurements
 
 `python -m benchmarks.real_size --mixed-fleet --rounds 2` with the options below: three replicas, three aggregators and a referee, TLS, no archive. The six runs shared one machine with 32 AMD EPYC cores,
-three times. The table has the medians. The highest of three totals was up to 20% above the lowest.
+three times. The table has the medians. The highest of three totals was up to 24% above the lowest.
 
 | Hosts | Parameters | Stripes | Round, s | Core-seconds per round: replicas, aggregators, referee | MiB | Model over measured CPU |
 |---|---|---|---|---|---|---|
