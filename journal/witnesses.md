@@ -39,7 +39,8 @@ The owner's list is in the manifest, because servers could hide an order that ch
 ## Tensors
 
 They are not stored. At 1.2 billion parameters they are about one round of updates, so a restart downloads them again. **A wrong guess:** that aggregators hold the latest final optimizer state. With 100 million parameters and a
-finality lag of three rounds they held only the head, and a watcher checked 0 of 9 steps. It now asks after every round, and aggregators answer from their final snapshot.
+finality lag of three rounds they held only the head, and a watcher checked 0 of 9 steps. It now asks after every round, and aggregators answer from their final snapshot:
+in a run of 42 rounds without an archive, it checked all 10 steps after the snapshot of round 32.
 
 ## Reports
 

@@ -32,7 +32,7 @@ from roundledger.protocol.recipe import (
     Recipe,
     RecipeV2,
 )
-from roundledger.protocol.schedule import Schedule
+from roundledger.protocol.schedule import MAX_RATE_FACTOR, Schedule
 from roundledger.protocol.witnessing import WitnessTexts
 from roundledger.server.config import NodeSettings
 from roundledger.training.registry import build_recipe
@@ -43,6 +43,7 @@ DEFAULT_WINDOW_ROUNDS = 4
 
 Seconds = Annotated[float, Meta(ge=0.001, le=MAX_SECONDS)]
 Rate = Annotated[float, Meta(ge=0, le=1)]
+RateFactor = Annotated[float, Meta(ge=0, le=MAX_RATE_FACTOR)]
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 
 _POLICY = PolicyV2()
@@ -64,13 +65,13 @@ class CodecSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ScheduleSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    """The outer learning rate, as a share of 2 ** -rate_shift. Rounds without updates do not count.
+    """The outer learning rate, as a multiple of 2 ** -rate_shift. Empty rounds do not count.
 
     `roundledger amend schedule` changes this table while the run is in progress.
     After `hand-over`, the rounds of the earlier runs count too.
     """
 
-    peak_rate: Rate = 1.0
+    peak_rate: RateFactor = 1.0
     # The rate rises linearly to its peak over this many rounds.
     warmup_rounds: Unsigned = 0
     # After this round, the rate falls with the inverse square root of the round number.
@@ -78,7 +79,7 @@ class ScheduleSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # If set, it falls linearly instead, and reaches final_rate in this round.
     decay_end: Positive | None = None
     # The decay stops at this rate.
-    final_rate: Rate = 0.0
+    final_rate: RateFactor = 0.0
 
     def __post_init__(self) -> None:
         self.build_schedule()
@@ -181,14 +182,22 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
         update_codec = self.update_codec.build_spec() if self.update_codec else update_codec
         delta_codec = self.delta_codec.build_spec() if self.delta_codec else delta_codec
         default_cap = SPREAD_NORM_CAP if update_codec.name.is_spread else recipe.norm_cap
+        optimizer, schedule = (
+            self._build_optimizer_spec(delta_codec),
+            self.schedule.build_schedule(),
+        )
+        try:
+            schedule.check_peak(optimizer.rate_shift)
+        except ValueError as error:
+            raise ConfigurationError(f"training.schedule.peak_rate: {error}") from error
         return replace(
             recipe,
             update_codec=update_codec,
             delta_codec=delta_codec,
             norm_cap=self.norm_cap or default_cap,
-            optimizer=self._build_optimizer_spec(delta_codec),
+            optimizer=optimizer,
             weight_decay_ppm=round(self.weight_decay * MILLION),
-            schedules=(self.schedule.build_schedule(),),
+            schedules=(schedule,),
         )
 
     def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
