@@ -67,6 +67,11 @@ class SampleWindows:
             return None
         return int(sorted(self._windows[row].tolist())[(count - 1) // 2])
 
+    def compute_medians(self, rows: Integers) -> Integers:
+        """Return the lower one of two middle samples."""
+        ranks = (self.count_samples(rows) - 1) // 2
+        return np.sort(self._windows[rows])[np.arange(len(rows)), ranks]
+
     def _reserve_rows(self, rows: Integers) -> None:
         length = int(rows.max(initial=-1)) + 1
         self._windows = extend_array(self._windows, length, _UNUSED)
