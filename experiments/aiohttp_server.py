@@ -17,7 +17,7 @@ from roundledger.protocol.replies import RequestError
 
 
 class HttpServer:
-    def __init__(self, service, settings):
+    def __init__(self, service, settings, *_):
         self._service, self._router = service, Router()
         self._server = web.Server(self._handle_request, access_log=None)
         for binding in service.bindings.values():

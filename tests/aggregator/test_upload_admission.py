@@ -61,7 +61,7 @@ async def start_cluster():
 
 
 async def deliver_update(cluster, host_index, *, is_congested):
-    """Return the milliseconds until the update was accepted."""
+    """Return the milliseconds until the update was accepted, and the host's final belief."""
     uploads, start_ms = cluster.build_uploads(host_index), get_monotonic_ms()
     payloads = [bytes(upload.payload) for upload in uploads]
     digests = list(map(hash_object, payloads))
@@ -75,12 +75,12 @@ async def deliver_update(cluster, host_index, *, is_congested):
         SimpleNamespace(stripe_payloads=payloads, stripe_digests=digests),
         lambda: start_ms + ROUND_MS / 2 - get_monotonic_ms(),
     ).deliver_update()
-    return get_monotonic_ms() - start_ms
+    return get_monotonic_ms() - start_ms, session.is_congested
 
 
 async def deliver_updates(cluster, *, is_congested):
     calls = (deliver_update(cluster, i, is_congested=is_congested) for i in range(HOST_COUNT))
-    return sorted(await asyncio.gather(*calls))
+    return sorted(time_ms for time_ms, _ in await asyncio.gather(*calls))
 
 
 @run_simulated
@@ -102,6 +102,20 @@ async def test_waiting_hosts_move_on_when_their_aggregator_dies(payload_counts):
     cluster.loop.call_later(ROUND_MS / 3000, cluster.crash_node, 0)
     await deliver_updates(cluster, is_congested=True)
     assert len(cluster.state.open_round.contributions) == HOST_COUNT
+
+
+@pytest.mark.parametrize("congested_name", ["", "stripe 0"])
+@run_simulated
+async def test_host_asks_for_turns_until_no_stripe_meets_congestion(monkeypatch, congested_name):
+    handle_upload = UploadHandler.handle_upload
+
+    async def report_congestion(handler, upload):
+        is_congested = congested_name == f"stripe {upload.proof.leaf_index}"
+        return replace(await handle_upload(handler, upload), is_congested=is_congested)
+
+    monkeypatch.setattr(UploadHandler, "handle_upload", report_congestion)
+    _, is_congested = await deliver_update(await start_cluster(), 1, is_congested=True)
+    assert is_congested == bool(congested_name)
 
 
 def build_header(host_index):

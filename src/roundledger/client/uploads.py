@@ -81,6 +81,7 @@ class _StripeSender:
         self._send_ms = -math.inf
         # The call's own `wait_ms` can expire in the queue.
         self.awaits_acceptance = False
+        self.has_seen_congestion = False
 
     async def call(
         self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, *, timeout_ms: int
@@ -100,10 +101,8 @@ class _StripeSender:
             delay_ms = min(MAX_WAIT_MS, int(CONGESTED_REPLY_ROUND_FRACTION * self._round_ms))
             _postpone_hedge(delay_ms)
             if self.awaits_acceptance:
-                request, timeout_ms = (
-                    structs.replace(request, wait_ms=delay_ms),
-                    timeout_ms + delay_ms,
-                )
+                request = structs.replace(request, wait_ms=delay_ms)
+                timeout_ms += delay_ms
         self._has_sent, self._send_ms = True, get_monotonic_ms()
         self._attempt_count += 1
         try:
@@ -130,7 +129,7 @@ class _StripeSender:
         try:
             return await self._send_request(node_name, endpoint, offer, timeout_ms + wait_ms)
         except QueuedError:
-            self._session.is_congested = True
+            self._session.is_congested = self.has_seen_congestion = True
             raise
 
     async def _send_request(
@@ -139,7 +138,8 @@ class _StripeSender:
         reply = await self._session.transport.call(
             node_name, endpoint, request, timeout_ms=timeout_ms
         )
-        self._session.is_congested = cast(UploadReply, reply).is_congested
+        if cast(UploadReply, reply).is_congested:
+            self._session.is_congested = self.has_seen_congestion = True
         return reply
 
     def _reserve_resend(self, node_name: str) -> None:
@@ -189,6 +189,7 @@ class Upload:
             status = await self._send_stripes(next(rotations))
             if status is not ContributionStatus.STORED:
                 self._hedging.is_suspended = False
+                self._session.is_congested = any(item.has_seen_congestion for item in self._senders)
                 return status
             await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_monotonic_ms()) / 1000)
 
