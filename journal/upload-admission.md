@@ -35,6 +35,7 @@
 - **An idle member granted every turn at once,** because it had seen no congestion. All waiting hosts moved to it, and its writes took 12 s.
 - **Sixteen relay connections per node starved the uploads,** which have a longer round trip. One member's outgoing link then idled for 2 s and had to send alone for 9 s.
 - **The duplicates that remained came from small calls.** They waited behind 300 kB in the kernel, timed out, and started adoptions.
+- **Any wait for a turn counted as congestion,** so the turns could sustain themselves on a fast link. Now only a queue that lasts does, and fast writes raise the rate of turns.
 - **Omitting pings on busy connections** broke nodes whose silence timeouts differ, for 0.5% of a link. Dropped.
 
 ## What limits 80% and 200%

@@ -129,7 +129,7 @@ class _StripeSender:
         try:
             return await self._send_request(node_name, endpoint, offer, timeout_ms + wait_ms)
         except QueuedError:
-            self._session.is_congested = self.has_seen_congestion = True
+            self._session.is_congested = True
             raise
 
     async def _send_request(

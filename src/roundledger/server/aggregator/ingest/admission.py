@@ -24,6 +24,9 @@ TARGET_DELAY_ROUND_FRACTION = 1 / 20
 CONGESTION_MEMORY_ROUNDS = 2
 # Turns are faster than writes by this factor, so that the write rate can grow.
 TURN_RATE_GAIN = 1.5
+# The factor while writes take less than this share of the target delay.
+FAST_TURN_RATE_GAIN = 8
+FAST_WRITE_FRACTION = 1 / 4
 # The backlog may always hold this many payloads, so that the link never waits for a host.
 MIN_BACKLOG_PAYLOAD_COUNT = 2
 # The write rate is a moving average over this many full backlogs.
@@ -69,7 +72,10 @@ class UploadAdmission:
         # Moving sums of the durable bytes, and of the time during which a write was undecided.
         self._written_bytes = self._busy_ms = 0.0
         self._busy_start_ms = 0
-        self._congestion_end_ms = self._next_turn_ms = self._delay_end_ms = -math.inf
+        self._is_write_fast = False
+        self._congestion_end_ms = self._last_turn_ms = self._delay_end_ms = -math.inf
+        # The first and the latest wait of the present series.
+        self._first_wait_ms = self._last_wait_ms = -math.inf
         self._ranks: list[_Rank] = []
         self._waiters: dict[_Rank, asyncio.Future[bool]] = {}
         self._served_ranks: LruCache[_Rank, bool] = LruCache(MAX_REMEMBERED_TURN_COUNT)
@@ -87,10 +93,12 @@ class UploadAdmission:
         self.backlog_bytes += byte_count
 
     def finish_write(self, write_id: Hashable, *, is_durable: bool) -> None:
-        now_ms, (_, byte_count) = get_monotonic_ms(), self._writes[write_id]
+        now_ms, (start_ms, byte_count) = get_monotonic_ms(), self._writes[write_id]
         if is_durable:  # The time of an outage says nothing about the links.
             if self._has_slow_write():
-                self._congestion_end_ms = now_ms + CONGESTION_MEMORY_ROUNDS * self._round_ms
+                self._record_congestion()
+            max_fast_ms = FAST_WRITE_FRACTION * self._get_target_delay_ms()
+            self._is_write_fast = now_ms - start_ms < max_fast_ms
             memory_bytes = RATE_MEMORY_BACKLOGS * self._compute_max_backlog_bytes()
             retention = max(0, 1 - byte_count / memory_bytes)
             self._written_bytes = retention * self._written_bytes + byte_count
@@ -103,7 +111,7 @@ class UploadAdmission:
 
     def is_congested(self) -> bool:
         """Return whether hosts should ask for a turn before they send a payload."""
-        return get_monotonic_ms() < self._congestion_end_ms or self.is_overloaded()
+        return get_monotonic_ms() < self._congestion_end_ms or self._has_slow_write()
 
     def is_overloaded(self) -> bool:
         """Return whether a write or a host is waiting for too long now."""
@@ -132,6 +140,7 @@ class UploadAdmission:
         self._grant_turns()
         if waiter.done():
             return
+        start_ms = get_monotonic_ms()
         earlier_bytes = self.backlog_bytes + self._payload_bytes * bisect.bisect(self._ranks, rank)
         wait_ms = min(timeout_ms, EXPECTED_WAIT_FRACTION * earlier_bytes / self._get_bytes_per_ms())
         try:
@@ -139,6 +148,8 @@ class UploadAdmission:
         finally:
             if not waiter.done():
                 self._end_wait(rank, is_granted=False)
+        if not rank.is_repeated:
+            self._record_wait(start_ms)
         if not waiter.result():
             raise self.build_queued_error()
         if not rank.is_repeated:
@@ -150,6 +161,17 @@ class UploadAdmission:
             f"the links of this aggregator are full, and {len(self._ranks)} uploads wait for them",
             retry_after_ms=self._get_target_delay_ms() // 2,
         )
+
+    def _record_congestion(self) -> None:
+        self._congestion_end_ms = get_monotonic_ms() + CONGESTION_MEMORY_ROUNDS * self._round_ms
+
+    def _record_wait(self, start_ms: int) -> None:
+        """Turns keep writes fast, so a queue that outlasts the target shows congestion too."""
+        if start_ms - self._last_wait_ms > self._get_target_delay_ms():
+            self._first_wait_ms = start_ms
+        self._last_wait_ms = get_monotonic_ms()
+        if self._last_wait_ms - self._first_wait_ms > self._get_target_delay_ms():
+            self._record_congestion()
 
     def _get_target_delay_ms(self) -> int:
         return max(MIN_TARGET_DELAY_MS, int(TARGET_DELAY_ROUND_FRACTION * self._round_ms))
@@ -179,13 +201,13 @@ class UploadAdmission:
             self._timer.cancel()
         now_ms, self._timer = get_monotonic_ms(), None
         while self._ranks and self.backlog_bytes < self._compute_max_backlog_bytes():
-            if self._next_turn_ms > now_ms + 1:
-                delay_seconds = (self._next_turn_ms - now_ms) / 1000
-                self._timer = asyncio.get_running_loop().call_later(
-                    delay_seconds, self._grant_turns
-                )
+            gain = FAST_TURN_RATE_GAIN if self._is_write_fast else TURN_RATE_GAIN
+            interval_ms = self._payload_bytes / (gain * self._get_bytes_per_ms())
+            if (delay_ms := self._last_turn_ms + interval_ms - now_ms) > 1:
+                loop = asyncio.get_running_loop()
+                self._timer = loop.call_later(delay_ms / 1000, self._grant_turns)
                 return
-            interval_ms = self._payload_bytes / (TURN_RATE_GAIN * self._get_bytes_per_ms())
-            self._next_turn_ms = max(self._next_turn_ms, now_ms - interval_ms) + interval_ms
+            # After an idle time, two turns start at once.
+            self._last_turn_ms = max(self._last_turn_ms + interval_ms, now_ms - interval_ms)
             self._served_ranks.put(self._ranks[0], True)
             self._end_wait(self._ranks[0], is_granted=True)
