@@ -61,7 +61,7 @@ async def start_cluster():
 
 
 async def deliver_update(cluster, host_index, *, is_congested):
-    """Return the milliseconds until the update was accepted, and the host's final belief."""
+    """Return the milliseconds until the update was accepted, and the host's session."""
     uploads, start_ms = cluster.build_uploads(host_index), get_monotonic_ms()
     payloads = [bytes(upload.payload) for upload in uploads]
     digests = list(map(hash_object, payloads))
@@ -75,7 +75,7 @@ async def deliver_update(cluster, host_index, *, is_congested):
         SimpleNamespace(stripe_payloads=payloads, stripe_digests=digests),
         lambda: start_ms + ROUND_MS / 2 - get_monotonic_ms(),
     ).deliver_update()
-    return get_monotonic_ms() - start_ms, session.is_congested
+    return get_monotonic_ms() - start_ms, session
 
 
 async def deliver_updates(cluster, *, is_congested):
@@ -114,8 +114,25 @@ async def test_host_asks_for_turns_until_no_stripe_meets_congestion(monkeypatch,
         return replace(await handle_upload(handler, upload), is_congested=is_congested)
 
     monkeypatch.setattr(UploadHandler, "handle_upload", report_congestion)
-    _, is_congested = await deliver_update(await start_cluster(), 1, is_congested=True)
-    assert is_congested == bool(congested_name)
+    _, session = await deliver_update(await start_cluster(), 1, is_congested=True)
+    assert session.is_congested == bool(congested_name)
+
+
+@run_simulated
+async def test_host_keeps_an_aggregator_that_was_slow_on_full_links(monkeypatch):
+    handle_upload, slow_handlers = UploadHandler.handle_upload, []
+
+    async def delay_first_payload(handler, upload):
+        reply = await handle_upload(handler, upload)
+        if upload.payload and not slow_handlers:
+            slow_handlers.append(handler)
+            await asyncio.sleep(1.5 * ROUND_MS / 1000)
+        return replace(reply, is_congested=True)
+
+    monkeypatch.setattr(UploadHandler, "handle_upload", delay_first_payload)
+    time_ms, session = await deliver_update(await start_cluster(), 1, is_congested=True)
+    assert ROUND_MS / 2 < time_ms < 1.5 * ROUND_MS
+    assert not session.suspects.is_suspected("aggregator-1", get_monotonic_ms())
 
 
 def build_header(host_index):

@@ -82,6 +82,8 @@ class _StripeSender:
         # The call's own `wait_ms` can expire in the queue.
         self.awaits_acceptance = False
         self.has_seen_congestion = False
+        # The nodes that have asked for the payload, or queued its offer.
+        self.responsive_names: set[str] = set()
 
     async def call(
         self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, *, timeout_ms: int
@@ -128,8 +130,9 @@ class _StripeSender:
         )
         try:
             return await self._send_request(node_name, endpoint, offer, timeout_ms + wait_ms)
-        except QueuedError:
-            self._session.is_congested = True
+        except (NotFoundError, QueuedError) as error:
+            self.responsive_names.add(node_name)
+            self._session.is_congested |= isinstance(error, QueuedError)
             raise
 
     async def _send_request(
@@ -189,9 +192,17 @@ class Upload:
             status = await self._send_stripes(next(rotations))
             if status is not ContributionStatus.STORED:
                 self._hedging.is_suspended = False
-                self._session.is_congested = any(item.has_seen_congestion for item in self._senders)
+                self._record_congestion()
                 return status
             await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_monotonic_ms()) / 1000)
+
+    def _record_congestion(self) -> None:
+        """On full links every node is slow at times. If hosts left it, its link would idle."""
+        session = self._session
+        session.is_congested = any(sender.has_seen_congestion for sender in self._senders)
+        for sender in self._senders if session.is_congested else ():
+            for name in sender.responsive_names:
+                session.suspects.clear_node(name)
 
     async def _send_stripes(self, rotation: int) -> ContributionStatus:
         stripe_count, executor_index = len(self._payloads), self._header.body.executor_index
