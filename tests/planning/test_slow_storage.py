@@ -51,8 +51,11 @@ def test_a_seal_waits_longer_while_most_of_a_group_is_slow(majority_end_ms, expe
     script.state.manifest = replace(script.state.manifest, stripe_groups=((0, 1, 2),))
     guard = SlowStorageGuard(script.state, report_timeout_ms=200)
     for time_ms in range(0, 9 * ROUND_MS, STEP_MS):
-        for index, is_slow in enumerate((True, time_ms <= majority_end_ms)):
+        for index, is_slow in enumerate((time_ms <= majority_end_ms, True)):
             guard.add_report(AggregatorReport(index, (), True, 1, has_slow_writes=is_slow), time_ms)
-        if not guard.find_seal_blocker(round_, time_ms) and time_ms >= round_.deadline_ms:
+        # The planner skips this guard while a thin round waits.
+        if time_ms >= round_.deadline_ms + ROUND_MS and not guard.find_seal_blocker(
+            round_, time_ms
+        ):
             break
     assert time_ms - round_.deadline_ms == expected_delay_ms

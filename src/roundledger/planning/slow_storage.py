@@ -37,17 +37,23 @@ class SlowStorageGuard:
         self._lost_ms = 0
         # Its value when no aggregator had any.
         self._settled_lost_ms = 0
-        # The part after the deadline in which most of a group had them.
-        self._overload_ms = 0
+        # When most of a group last had them.
+        self._overload_end_ms = 0
         self._last_plan_ms = 0
         # By host index, in a run with several stripes.
         self._uploads: dict[int, _Upload] = {}
 
     def add_report(self, report: AggregatorReport, time_ms: int) -> None:
         self._expiry_ms.pop(report.aggregator_index, None)
+        state = self._state
         if report.has_slow_writes:
             self._expiry_ms[report.aggregator_index] = time_ms + self._report_timeout_ms
-        state = self._state
+            if any(
+                sum(self._expiry_ms.get(index, 0) > time_ms for index in group)
+                >= compute_majority(len(group))
+                for group in state.manifest.stripe_groups
+            ):
+                self._overload_end_ms = time_ms
         if state.manifest.recipe.stripe_count == 1:
             return
         end_ms = time_ms + PROGRESS_ROUND_FRACTION * state.policy.round_ms
@@ -63,25 +69,18 @@ class SlowStorageGuard:
             return None
         state = self._state
         slow_indexes = sorted(index for index, end in self._expiry_ms.items() if end > time_ms)
-        is_overloaded = bool(slow_indexes) and any(
-            len(set(group).intersection(slow_indexes)) >= compute_majority(len(group))
-            for group in state.manifest.stripe_groups
-        )
         if round_.open_index != self._open_index:
             self._open_index, self._uploads = round_.open_index, {}
-            self._lost_ms = self._settled_lost_ms = self._overload_ms = 0
+            self._lost_ms = self._settled_lost_ms = 0
         elif slow_indexes:
             self._lost_ms += time_ms - self._last_plan_ms
-            if is_overloaded:
-                self._overload_ms += max(0, time_ms - max(self._last_plan_ms, round_.deadline_ms))
         else:
             self._settled_lost_ms = self._lost_ms
         self._last_plan_ms = time_ms
         delay_ms = time_ms - round_.deadline_ms
         is_complete = round_.contribution_count >= len(state.active_hosts)
-        max_delay_ms = MAX_OVERLOAD_DELAY_ROUNDS * state.policy.round_ms
-        if not is_overloaded:
-            max_delay_ms = min(max_delay_ms, state.policy.round_ms + self._overload_ms)
+        round_ms, overload_ms = state.policy.round_ms, self._overload_end_ms - round_.deadline_ms
+        max_delay_ms = min(MAX_OVERLOAD_DELAY_ROUNDS * round_ms, round_ms + max(0, overload_ms))
         if is_complete or not 0 <= delay_ms < max_delay_ms:
             return None
         if not slow_indexes and not any(
