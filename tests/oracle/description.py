@@ -43,7 +43,15 @@ def describe_round(round_, list_withdrawn, extra_fields):
     audit_names = "rows", "allocation", "removal_counts", "deck", "header_counts", "withdrawn"
     set_names = "unselected_hosts", "undrawn_hosts", "required_ids", "backlog_ids"
     return {
-        **list_fields(round_, "audits", "contributions", "filled_slots", "abandoned", "struck"),
+        **list_fields(
+            round_,
+            "audits",
+            "contributions",
+            "filled_slots",
+            "appointed_hosts",
+            "abandoned",
+            "struck",
+        ),
         **list_fields(round_.audits, *audit_names, *set_names),
         **extra_fields,
         "records": [

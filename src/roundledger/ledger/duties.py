@@ -48,11 +48,7 @@ def find_open_slots(
     A round with a deadline comes first, and then the oldest. The participant's own slot is first.
     """
     for round_ in sorted(state.open_rounds, key=lambda round_: round_.has_roster):
-        substituted_hosts = [
-            host_index
-            for host_index, appointments in round_.substitutions.items()
-            if participant_index in appointments
-        ]
+        substituted_hosts = round_.appointed_hosts.get(participant_index, ())
         if host_indexes := tuple(
             host_index
             for host_index in (participant_index, *substituted_hosts)

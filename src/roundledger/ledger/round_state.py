@@ -60,6 +60,10 @@ class Round(Struct):
     substitute_indexes: set[ParticipantIndex] = field(default_factory=set)
     # By host index, then by substitute index: the time of the appointment.
     substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
+    # The inverse, for polls. It keeps the appointments that have ended.
+    appointed_hosts: dict[ParticipantIndex, dict[ParticipantIndex, None]] = field(
+        default_factory=dict
+    )
     # By host index, in order of acceptance. Other modules use only the methods below.
     filled_slots: dict[ParticipantIndex, ContributionId] = field(default_factory=dict)
     # By contribution id: those that left the lineage after a selection or a won challenge, and
@@ -136,11 +140,13 @@ class Round(Struct):
 
     def list_hosts_involving(self, indexes: Collection[ParticipantIndex]) -> list[ParticipantIndex]:
         """Return the hosts of the filled slots whose host or executor is one of `indexes`."""
-        own_slots = filter(None, map(self.find_contribution, indexes))
-        substituted = (
-            item for item in self.list_substituted_contributions() if item.executor_index in indexes
-        )
-        hosts = {item.contribution_id: item.host_index for item in chain(own_slots, substituted)}
+        appointed = (self.appointed_hosts.get(index, ()) for index in indexes)
+        filled = filter(None, map(self.find_contribution, chain(indexes, *appointed)))
+        hosts = {
+            item.contribution_id: item.host_index
+            for item in filled
+            if item.host_index in indexes or item.executor_index in indexes
+        }
         return [hosts[key] for key in sorted(hosts)]
 
     def remove_contribution(self, host_index: ParticipantIndex) -> Contribution:
@@ -162,9 +168,13 @@ class Round(Struct):
     def list_unfilled_hosts(self) -> list[ParticipantIndex]:
         return sorted(self.host_indexes - self.filled_slots.keys())
 
+    def list_substituted_rows(self) -> Integers:
+        ids = [self.filled_slots[host] for host in self.substitutions if host in self.filled_slots]
+        items = self.table.contributions.take(rows := self.table.convert_ids(ids))
+        return rows.compress(items["executor"] != items["host"])
+
     def list_substituted_contributions(self) -> list[Contribution]:
-        filled = filter(None, map(self.find_contribution, self.substitutions))
-        return [contribution for contribution in filled if contribution.is_substituted]
+        return list_contributions(self.audits.rows, self.list_substituted_rows())
 
     def list_records(self, host_index: ParticipantIndex) -> list[Contribution]:
         """Return the host's contributions that the state holds: current, abandoned or struck."""

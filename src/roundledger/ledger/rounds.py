@@ -120,6 +120,7 @@ def appoint_substitutes(
             state, round_, host_index, substitute_index
         ):
             round_.substitutions.setdefault(host_index, {})[substitute_index] = state.time_ms
+            round_.appointed_hosts.setdefault(substitute_index, {})[host_index] = None
 
 
 def seal_round(state: LedgerState, open_index: LogIndex) -> None:

@@ -40,7 +40,6 @@ class DrawKind(StrEnum):
 
     # The round's secret decides these three.
     ALLOCATED = "card"
-    CARD = ALLOCATED
     FRESH = "fresh"
     REPLACEMENT = "replacement"
     # The leader gave a coverage audit, whose target is predictable, to an auditor with capacity.

@@ -1,6 +1,6 @@
 """The coverage rules, which make every executor subject to an audit in a sampled run."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import numpy as np
 
@@ -19,6 +19,7 @@ from roundledger.ledger.table.layout import (
 )
 from roundledger.ledger.table.operations import get_round
 from roundledger.ledger.table.storage import Table
+from roundledger.ledger.table.views import list_contributions
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.identifiers import (
@@ -102,10 +103,8 @@ def list_coverable(round_: Round) -> Integers:
 
     Substituted slots need one under every coverage rule. See journal/substitute-coverage.md.
     """
-    if round_.audits.policy.coverage is Coverage.LATEST:
-        rows = round_.list_rows()
-    else:
-        rows = np.array([item.row for item in round_.list_substituted_contributions()], np.int64)
+    covers_own = round_.audits.policy.coverage is Coverage.LATEST
+    rows = round_.list_rows() if covers_own else round_.list_substituted_rows()
     return rows[~select_reexecuted(round_.table.contributions.take(rows))]
 
 
@@ -124,13 +123,12 @@ def list_unaudited_surplus(round_: Round) -> list[Contribution]:
 
     No other pass covers these, so a key has at most one unaudited substituted slot in a round.
     """
-    substituted = round_.list_substituted_contributions()
-    slot_counts = Counter(item.executor_index for item in substituted)
-    return [
-        item
-        for item in substituted
-        if slot_counts[item.executor_index] > 1 and not item.is_reexecuted
-    ]
+    if not round_.substitutions:
+        return []
+    items = round_.table.contributions.take(rows := round_.list_substituted_rows())
+    _, groups, slot_counts = np.unique(items["executor"], return_inverse=True, return_counts=True)
+    is_surplus = (slot_counts[groups] > 1) & ~select_reexecuted(items)
+    return list_contributions(round_.audits.rows, rows[is_surplus])
 
 
 def is_covered(state: LedgerState, round_: Round) -> bool:
