@@ -88,3 +88,8 @@ and idled for 27%. Finality was slower than that: the screens started only after
 4. **One conviction archives as much as 85 rounds,** because each of the four rounds that it sums again keeps its updates.
 
 Summing those four rounds again took 19.6 s and delayed no round. A late joiner needed 412 s, which is its link's rate.
+
+## After the step in place, the mirror and the table
+
+The question for the same machines: which of those phases and costs did the changes move, are the four hard cases gone,
+and does a destroyed server cost a round?
