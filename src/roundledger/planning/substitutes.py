@@ -5,14 +5,14 @@ whenever they would finish sooner. These are heuristics: the entries name their 
 does not depend on this module. See journal/substitute-scheduling.md.
 """
 
-import math
 from collections.abc import Iterable, Iterator, Set, Sized
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
 
-from roundledger.ledger.rounds import can_substitute
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.table.layout import Floats, Integers
 from roundledger.ledger.table.views import get_contribution
 from roundledger.planning.samples import SampleWindows
 from roundledger.protocol.entries import Appointment, AppointSubstitutes
@@ -36,15 +36,14 @@ MIN_CONGESTED_SLOT_COUNT = 32
 MAX_CONGESTED_TIMEOUTS = 3
 
 
-class _Candidate(NamedTuple):
-    """An idle participant. The lowest is appointed first."""
+class _Slots(NamedTuple):
+    """Each array has one element per unfilled slot."""
 
-    has_timed_out: bool
-    # Under a sample, a substitute's second slot of a round makes both need an audit.
-    costs_audits: bool
-    # Its duration times a draw from 1 to 2, so that the fastest keys do not get every slot.
-    rank: float
-    participant_index: ParticipantIndex
+    host_indexes: Integers
+    appointment_counts: Integers
+    # Of the executors that have not timed out. Without any, the finish is infinite.
+    executor_counts: Integers
+    finishes_ms: Floats
 
 
 class SubstitutePlanner:
@@ -86,82 +85,91 @@ class SubstitutePlanner:
         """`candidates` accept substitution. An executor outside `live_indexes` is not awaited."""
         self.next_timeout_ms = None
         rounds = self.list_incomplete_rounds()
-        idle_indexes = set(candidates) if rounds else set()
-        for round_ in rounds:
-            for host_index in round_.list_unfilled_hosts():
-                idle_indexes -= {host_index, *round_.substitutions.get(host_index, ())}
-        for round_ in rounds:
-            if appointments := tuple(self._appoint(round_, time_ms, idle_indexes, live_indexes)):
+        if not rounds:
+            return
+        idle_indexes = (self._state.active_hosts | self._state.active_auditors).intersection(
+            candidates
+        )
+        unfilled = [round_.list_unfilled_hosts() for round_ in rounds]
+        for round_, hosts in zip(rounds, unfilled, strict=True):
+            idle_indexes.difference_update(
+                hosts, *filter(None, map(round_.substitutions.get, hosts))
+            )
+        for round_, hosts in zip(rounds, unfilled, strict=True):
+            slots = self._predict_slots(round_, hosts, time_ms, live_indexes)
+            if appointments := tuple(self._appoint(round_, slots, time_ms, idle_indexes)):
                 idle_indexes -= {appointment.substitute_index for appointment in appointments}
                 yield AppointSubstitutes(round_.open_index, appointments)
 
     def _appoint(
-        self,
-        round_: Round,
-        time_ms: int,
-        idle_indexes: Set[ParticipantIndex],
-        live_indexes: Set[ParticipantIndex],
+        self, round_: Round, slots: _Slots, time_ms: int, idle_indexes: Set[ParticipantIndex]
     ) -> Iterator[Appointment]:
-        finish_times_ms = self._predict_slots(round_, time_ms, live_indexes)
         unfilled_count = len(round_.host_indexes) - round_.contribution_count
         is_hedged = 100 * unfilled_count <= HEDGED_SLOT_PERCENT * len(round_.host_indexes)
-        candidates = self._rank_candidates(round_, idle_indexes)
         has_deadline = not (round_.has_roster or self._state.policy.seal_when_complete)
         min_seal_ms = round_.deadline_ms if has_deadline else 0
-        # The candidates of each request must finish before this ledger time.
-        requests: list[tuple[int, float, ParticipantIndex]] = []
-        for host_index, times_ms in finish_times_ms.items():
-            if not times_ms:
-                # A timeout doubles the number of substitutes, not the wait.
-                count = max(1 + is_hedged, len(round_.substitutions.get(host_index, ())))
-                requests += [(turn, math.inf, host_index) for turn in range(count)]
-            elif is_hedged and len(times_ms) == 1:
-                requests.append((1, math.inf, host_index))
-            else:
-                requests.append((0, min(times_ms), host_index))
-        for _, limit_ms, host_index in sorted(requests, key=lambda item: (item[0], -item[1])):
-            for candidate in candidates:
-                index = candidate.participant_index
-                if not can_substitute(self._state, round_, host_index, index):
-                    continue
-                is_last_resort = candidate.has_timed_out or candidate.costs_audits
-                is_needed = not (is_last_resort and finish_times_ms[host_index])
-                timeout_ms = self._compute_timeout_ms(index)
-                # A substitute that gains no time takes capacity from the audits.
-                is_due = min(limit_ms, time_ms + DEADLINE_ATTEMPT_COUNT * timeout_ms) >= min_seal_ms
-                if is_needed and is_due and time_ms + timeout_ms < limit_ms:
-                    candidates.remove(candidate)
+        # A timeout doubles the number of substitutes, not the wait.
+        has_executor = slots.executor_counts > 0
+        counts = np.where(has_executor, 1, np.maximum(1 + is_hedged, slots.appointment_counts))
+        offsets = np.arange(len(counts)).repeat(counts)
+        is_hedge = (is_hedged & (slots.executor_counts == 1))[offsets]
+        turns = np.arange(len(offsets)) - (counts.cumsum() - counts)[offsets] + is_hedge
+        # The candidate of each request must finish before this ledger time.
+        limits_ms = np.where(is_hedge, np.inf, slots.finishes_ms[offsets])
+        order = np.lexsort((-limits_ms, turns))
+        columns = slots.host_indexes[offsets], has_executor[offsets], limits_ms
+        requests = zip(*(column[order].tolist() for column in columns), strict=True)
+        for index, is_last_resort, timeout_ms in self._rank_candidates(round_, idle_indexes):
+            # A substitute that gains no time takes capacity from the audits.
+            if time_ms + DEADLINE_ATTEMPT_COUNT * timeout_ms < min_seal_ms:
+                return
+            min_limit_ms = max(min_seal_ms, time_ms + timeout_ms + 1)
+            for host_index, is_executed, limit_ms in requests:
+                if limit_ms >= min_limit_ms and not (is_last_resort and is_executed):
                     yield Appointment(host_index, index)
-                break
+                    break
+            else:
+                return
 
     def _predict_slots(
-        self, round_: Round, time_ms: int, live_indexes: Set[ParticipantIndex]
-    ) -> dict[ParticipantIndex, list[int]]:
-        """Return, by unfilled host, the expected finish of each executor that has not timed out."""
-        state, max_wait_ms = self._state, self._state.policy.substitute_timeout_ms
-        finish_times_ms: dict[ParticipantIndex, list[int]] = {}
-        late_hosts, late_substitutes = set(), set()
-        for host_index in round_.list_unfilled_hosts():
-            times_ms = finish_times_ms[host_index] = []
-            for index in (host_index, *round_.substitutions.get(host_index, ())):
-                if index not in live_indexes or index in state.revocations:
-                    continue
-                start_ms = _get_start_ms(round_, host_index, index)
-                timeout_ms = self._compute_timeout_ms(index)
-                end_ms = start_ms + (
-                    min(timeout_ms, max_wait_ms) if index == host_index else timeout_ms
-                )
-                if time_ms < end_ms:
-                    times_ms.append(start_ms + (self._estimate_duration_ms(index) or 0))
-                    self.next_timeout_ms = min(end_ms, self.next_timeout_ms or end_ms)
-                elif index == host_index:
-                    late_hosts.add(index)
-                else:
-                    late_substitutes.add(index)
-        if not self._is_congested(round_, time_ms, len(late_hosts)):
-            self._timed_out |= late_substitutes
-            return finish_times_ms
-        return {host: times for host, times in finish_times_ms.items() if host not in late_hosts}
+        self,
+        round_: Round,
+        hosts: list[ParticipantIndex],
+        time_ms: int,
+        live_indexes: Set[ParticipantIndex],
+    ) -> _Slots:
+        """Leave out the slots of late hosts while the round is congested."""
+        state, substitutions = self._state, map(round_.substitutions.get, hosts, repeat({}))
+        appointed = [
+            (offset, index, _get_start_ms(round_, hosts[offset], index))
+            for offset, indexes in enumerate(substitutions)
+            for index in indexes
+        ]
+        # One element per executor: the hosts, and then their substitutes.
+        own = np.broadcast_arrays(np.arange(len(hosts)), hosts, round_.opened_ms)
+        offsets, indexes, starts_ms = np.hstack(
+            (own, np.array(appointed, np.int64).reshape(-1, 3).T)
+        )
+        is_own, index_list = np.arange(len(offsets)) < len(hosts), indexes.tolist()
+        durations_ms, timeouts_ms = self._estimate_times_ms(index_list)
+        max_waits_ms = np.minimum(timeouts_ms, state.policy.substitute_timeout_ms)
+        ends_ms = starts_ms + np.where(is_own, max_waits_ms, timeouts_ms)
+        is_awaited = np.fromiter(map(live_indexes.__contains__, index_list), bool)
+        is_awaited &= ~np.fromiter(map(state.revocations.__contains__, index_list), bool)
+        is_working, is_late = is_awaited & (time_ms < ends_ms), is_awaited & (time_ms >= ends_ms)
+        if is_working.any():
+            end_ms = int(ends_ms[is_working].min())
+            self.next_timeout_ms = min(end_ms, self.next_timeout_ms or end_ms)
+        finishes_ms = np.full(len(hosts), np.inf)
+        np.minimum.at(finishes_ms, offsets[is_working], (starts_ms + durations_ms)[is_working])
+        counts = (
+            np.bincount(offsets[mask], minlength=len(hosts)) for mask in (~is_own, is_working)
+        )
+        slots = _Slots(indexes[is_own], next(counts), next(counts), finishes_ms)
+        if self._is_congested(round_, time_ms, int(is_late[is_own].sum())):
+            return _Slots._make(column[~is_late[is_own]] for column in slots)
+        self._timed_out.update(indexes[is_late & ~is_own].tolist())
+        return slots
 
     def _is_congested(self, round_: Round, time_ms: int, late_count: int) -> bool:
         """When many live hosts are late, the cause is shared, and duplicate work adds to it."""
@@ -170,34 +178,39 @@ class SubstitutePlanner:
         is_widespread = late_count > max(MIN_CONGESTED_SLOT_COUNT, share_count)
         return is_widespread and time_ms < round_.opened_ms + max_wait_ms
 
-    def _estimate_duration_ms(self, participant_index: ParticipantIndex) -> int | None:
-        row = self._state.table.participant_rows.get(participant_index)
-        return None if row is None else self._durations_ms.compute_median(row)
-
-    def _compute_timeout_ms(self, participant_index: ParticipantIndex) -> int:
-        duration_ms = self._estimate_duration_ms(participant_index)
-        if duration_ms is None:
-            return self._state.policy.substitute_timeout_ms
-        return int(TIMEOUT_FACTOR * duration_ms) + TIMEOUT_SLACK_MS
+    def _estimate_times_ms(self, indexes: list[ParticipantIndex]) -> tuple[Integers, Integers]:
+        """Return each one's usual duration, or 0 if it has none, and its timeout."""
+        rows = self._state.table.find_participants(indexes)
+        is_measured = self._durations_ms.count_samples(rows) > 0
+        durations_ms = np.where(is_measured, self._durations_ms.compute_medians(rows), 0)
+        timeouts_ms = (TIMEOUT_FACTOR * durations_ms).astype(np.int64) + TIMEOUT_SLACK_MS
+        default_ms = self._state.policy.substitute_timeout_ms
+        return durations_ms, np.where(is_measured, timeouts_ms, default_ms)
 
     def _rank_candidates(
         self, round_: Round, idle_indexes: Set[ParticipantIndex]
-    ) -> list[_Candidate]:
-        used_indexes = set()
+    ) -> Iterable[tuple[ParticipantIndex, bool, int]]:
+        """Return each index, whether it is a last resort, and its timeout, the best first."""
+        state, indexes, used_indexes = self._state, list(idle_indexes), set()
         if round_.audits.policy.sample_ppm < MILLION:
-            substituted = round_.list_substituted_contributions()
-            used_indexes = {contribution.executor_index for contribution in substituted}
-        newest = self._state.rounds[self._state.last_opened_round]
-        candidates = []
-        for index in idle_indexes:
-            draw = 1 + hash((round_.open_index, index)) % 1024 / 1024
-            rank = draw * self._compute_timeout_ms(index)
-            if newest is self._state.open_round and not newest.has_contribution(index):
-                rank += self._state.policy.round_ms  # Its own slot, if it has one, comes first.
-            candidates.append(
-                _Candidate(index in self._timed_out, index in used_indexes, rank, index)
-            )
-        return sorted(candidates)
+            # A substitute's second slot of a round makes both need an audit.
+            used_indexes = {item.executor_index for item in round_.list_substituted_contributions()}
+        newest, (_, timeouts_ms) = (
+            state.rounds[state.last_opened_round],
+            self._estimate_times_ms(indexes),
+        )
+        has_timed_out, costs_audits, has_delivered = (
+            np.fromiter(map(members.__contains__, indexes), bool)
+            for members in (self._timed_out, used_indexes, newest.get_filled_hosts())
+        )
+        # A draw from 1 to 2, so that the fastest keys do not get every slot.
+        hashes = np.fromiter(map(hash, zip(repeat(round_.open_index), indexes)), np.int64)
+        ranks = (1 + hashes % 1024 / 1024) * timeouts_ms
+        if newest is state.open_round:  # A key's own slot, if it has one, comes first.
+            ranks += state.policy.round_ms * ~has_delivered
+        columns = np.array(indexes, np.int64), has_timed_out | costs_audits, timeouts_ms
+        order = np.lexsort((columns[0], ranks, costs_audits, has_timed_out))
+        return zip(*(column[order].tolist() for column in columns), strict=True)
 
 
 def _get_start_ms(
