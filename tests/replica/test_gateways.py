@@ -204,10 +204,27 @@ async def test_idle_gateways_fetch_entries_in_batches_until_a_poll_arrives(clust
     cluster.call_counts.clear()
     start_seconds = cluster.loop.time()
     for index in range(10, 50):
-        await cluster.enroll_participant(index)
+        request = participation.EnrollRequest(cluster.keyed_run.build_enrollment(index))
+        await cluster.create_session(name).call_replica(participation.ENROLL, request)
     interval_count = 1000 * (cluster.loop.time() - start_seconds) / IDLE_INTERVAL_MS
     assert cluster.call_counts[endpoints.FOLLOW_REPLICA] <= 6 * (interval_count + 2) < 40
     await asyncio.wait_for(cluster.poll_gateway(name, 49), 0.05)
+
+
+@simulate_gateways
+async def test_repeated_enrollments_reach_the_replica_once(cluster, name):
+    request = participation.EnrollRequest(enrollment := cluster.keyed_run.build_enrollment(9))
+    cluster.call_counts.clear()
+    for _ in range(2):
+        calls = (cluster.call_gateway(name, participation.ENROLL, request) for _ in range(20))
+        assert {reply.participant_index for reply in await asyncio.gather(*calls)} == {9}
+    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 1
+    forged = replace(enrollment, invite=replace(enrollment.invite, signature=bytes(64)))
+    with pytest.raises(InvalidRequestError, match="signature"):
+        await cluster.call_gateway(name, participation.ENROLL, participation.EnrollRequest(forged))
+    cluster.nodes[name]._cluster.forks.is_verified = lambda: False
+    with pytest.raises(UnavailableError, match="not an old copy"):
+        await cluster.call_gateway(name, participation.ENROLL, request)
 
 
 @simulate_gateways

@@ -96,8 +96,10 @@ class GatewayBackend:
         )
 
     async def _pass_barrier(self, request: endpoints.BarrierRequest) -> CheckedReply:
-        if request.is_linearizable:
+        if request.barrier >= endpoints.Barrier.COMMITTED:
             await self._applier.synchronize()
+        if request.barrier >= endpoints.Barrier.VERIFIED:
+            await self._cluster.forks.wait_until_verified()
         await self._applier.wait_for_index(0)
         self._cluster.forks.require_activity(Activity.ADVANCE)
         self._applier.verify_head()

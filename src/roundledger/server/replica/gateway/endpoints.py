@@ -1,5 +1,7 @@
 """The calls of a gateway to its replica, which no other node can make."""
 
+from enum import IntEnum
+
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest, StateCheck
 from roundledger.protocol.api.participation import Presence
@@ -40,9 +42,17 @@ class FollowReply(CheckedReply, frozen=True):
     state_check: StateCheck | None
 
 
+class Barrier(IntEnum):
+    """What the position includes."""
+
+    APPLIED = 0
+    COMMITTED = 1
+    # Also, the ledger is known to be no old copy.
+    VERIFIED = 2
+
+
 class BarrierRequest(CheckedMessage, frozen=True):
-    # Whether the position must include every committed entry, or only the applied ones.
-    is_linearizable: bool
+    barrier: Barrier
 
 
 class PresenceReport(CheckedMessage, frozen=True):

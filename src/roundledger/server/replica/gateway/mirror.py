@@ -92,12 +92,12 @@ class LedgerMirror:
         tick_interval_ms = self._settings.compute_tick_interval_ms(self.state.policy.round_ms)
         return self.state.time_ms + min(get_monotonic_ms() - self._applied_ms, 2 * tick_interval_ms)
 
-    async def catch_up(self) -> None:
+    async def catch_up(self, barrier: endpoints.Barrier = endpoints.Barrier.APPLIED) -> None:
         """Wait for all that the replica has applied, and so for all that any gateway has shown."""
-        await self._barriers.join_call(False)
+        await self._barriers.join_call(barrier)
 
     async def synchronize(self) -> None:
-        await self._barriers.join_call(True)
+        await self.catch_up(endpoints.Barrier.COMMITTED)
 
     async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:
         """Only the replica refuses a request, because this copy may merely be slow."""
@@ -120,8 +120,8 @@ class LedgerMirror:
         finally:
             self._waiter_count -= 1
 
-    async def _run_barrier(self, is_linearizable: bool) -> None:
-        timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(is_linearizable)
+    async def _run_barrier(self, barrier: endpoints.Barrier) -> None:
+        timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(barrier)
         reply = await self._transport.call(
             self._replica_name, endpoints.PASS_BARRIER, request, timeout_ms=timeout_ms
         )

@@ -7,7 +7,7 @@ from typing import Any
 from roundledger.concurrency import retry_until_success
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.participation import POLL_DUTIES, SUBMIT_PASSES, Presence
+from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES, SUBMIT_PASSES, Presence
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position, RequestError
@@ -18,6 +18,7 @@ from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.pass_batches import PassMerger
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.gateway import endpoints
+from roundledger.server.replica.gateway.enrollments import EnrollmentFilter
 from roundledger.server.replica.gateway.mirror import RETRY_DELAY_MS, LedgerMirror
 from roundledger.server.replica.gateway.relay import Relay
 from roundledger.server.replica.leader.entry_checks import SignatureCache
@@ -53,7 +54,7 @@ class Gateway:
         )
         for endpoint in list_public_endpoints():
             if max_bytes := request_limits.get(endpoint.name):
-                is_local = endpoint in (POLL_DUTIES, SUBMIT_PASSES)
+                is_local = endpoint in (ENROLL, POLL_DUTIES, SUBMIT_PASSES)
                 handler = self._serve_request if is_local else self._relay.relay_request
                 self.service.bind(endpoint, partial(handler, endpoint), max_request_bytes=max_bytes)
 
@@ -76,10 +77,13 @@ class Gateway:
         polls, deltas = _RelayedPolls(self, mirror), _RelayedDeltas(self, self._run)
         duties = self._duties = DutyService(mirror, polls, deltas)
         merger = PassMerger(mirror, partial(self.call_replica, endpoints.RECORD_PASSES))
-        passes = PassService(mirror, SignatureCache(self._run, state), merger)
+        signatures = SignatureCache(self._run, state)
+        passes = PassService(mirror, signatures, merger)
+        enrollments = EnrollmentFilter(mirror, signatures, self._relay)
+        self._local_service.bind(ENROLL, enrollments.enroll)
         self._local_service.bind(POLL_DUTIES, duties.poll_duties)
         passes.bind_endpoints(self._local_service)
-        self.mirror, self._limiters = mirror, [duties.limiter, passes.limiter]
+        self.mirror, self._limiters = mirror, [duties.limiter, passes.limiter, enrollments.limiter]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(duties.run(mirror.is_available, mirror.changes))
             tasks.create_task(merger.run())
@@ -97,7 +101,9 @@ class Gateway:
     async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         if not (self.mirror and self.mirror.has_caught_up):
             return await self._relay.relay_request(endpoint, request)
-        if endpoint is POLL_DUTIES:  # A pass reaches the replica, or a barrier, in any case.
+        if (
+            endpoint is POLL_DUTIES
+        ):  # Any other request reaches the replica, or a barrier, in any case.
             await self.mirror.catch_up()
         return await self._local_service.dispatch(endpoint, request)
 
