@@ -61,12 +61,6 @@ class SampleWindows:
         _fill_minimums(self._windows, rows, minimums)
         return minimums
 
-    def compute_median(self, row: int) -> int | None:
-        """Return the lower one of two middle samples."""
-        if row >= len(self._counts) or not (count := min(self._length, self._counts.item(row))):
-            return None
-        return int(sorted(self._windows[row].tolist())[(count - 1) // 2])
-
     def compute_medians(self, rows: Integers) -> Integers:
         """Return the lower one of two middle samples."""
         ranks = (self.count_samples(rows) - 1) // 2
