@@ -12,7 +12,7 @@ but that took 4 bytes per parameter, against 9.8 for the updates, and the update
 | Bytes per parameter | 0.080 | 0.173 | 0.231 | 0.304 | 0.383 |
 | Entropy of every eighth block | 0.077 | 0.167 | 0.223 | 0.292 | 0.367 |
 
-600 hosts did not finish on four shared cores. The trend gives 0.47 bytes, or 0.56 TB a day with the deltas; `plan` uses that fit. Later rounds and rollbacks were not measured.
+600 hosts first did not finish on four shared cores. The trend gives 0.47 bytes, or 0.56 TB a day with the deltas; `plan` uses that fit. Later rounds and rollbacks were not measured.
 Encoding takes 5 to 8 ns per parameter, and decoding 3 to 5 without its page faults. One pass over the memory would take under 1.
 
 | Option | 300 hosts: embedding; layers | Verdict |
@@ -21,13 +21,13 @@ Encoding takes 5 to 8 ns per parameter, and decoding 3 to 5 without its page fau
 | The same, after dividing by the clipped scale 271 | Not measured here; 0.48 to 0.61 with 600 hosts on small models | It also ties the format to one codec. Most of the embedding's records are not clipped |
 | rANS with a table of each block's values | 0.60; 0.37 | Chosen. It needs no divisor, is canonical, and is within 5% of the entropy |
 
-Exports keep plain sums, so their format did not change. They are therefore about nine times as large as the archive.
+Exports first kept plain sums, and were about nine times as large as the archive. They now hold the compact form. Raising every export's version for that broke the example verifier, which reads no sum, so only an export with sums has version 3.
 
 ## When a round is uploaded
 
 With `archive_sums`, a round waits for retention before its upload. Uploading the sum at finality under the names of a pruned round was rejected:
 repair takes such blocks as proof that the updates were deleted. The second bucket gets the backup at finality instead. Without one, a waiting round is only on its group's disks,
-and a missed fake would be lost with them. The default was first on for any archive; it now needs the second bucket, until the first one also takes the backup at finality.
+and a missed fake would be lost with them. The sum is [now uploaded at finality](sums-at-finality.md) after all.
 A round waits for a bounded time, and not at all on a short disk, because only later rounds would end its wait.
 
 Rounds of fewer than 245 hosts keep their updates, although a compact sum is smaller. That threshold also says whether a stored backup holds a sum or updates.
