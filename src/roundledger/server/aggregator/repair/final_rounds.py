@@ -215,8 +215,8 @@ class FinalRoundRepairer:
         store.catalog.apply_event(round_number, RoundEvent.FILES_COMPLETED)
         if store.archive and index.location in LOCAL_LOCATIONS:
             store.catalog.apply_event(round_number, RoundEvent.UPLOAD_NEEDED)
-        is_worth_summing = store.stripe.is_sum_worth_storing(index.commit.update_count)
-        has_sum = index.location in UPDATE_LOCATIONS and is_worth_summing
+        has_updates = index.location in UPDATE_LOCATIONS
+        has_sum = has_updates and store.stripe.is_sum_worth_storing(index.commit.update_count)
         if has_sum and store.archive and store.stripe.settings.keep_backups:
             store.catalog.request_task(round_number, RoundTask.BACK_UP_SUM)
         is_old = retention_rounds and round_number <= store.catalog.listed_round - retention_rounds
