@@ -75,6 +75,7 @@ def test_urgent_audit_starts_however_many_are_suspended():
 
     context = SimpleNamespace(
         settings=ParticipantSettings(),
+        resources=Mock(round_ms=1_000, program=Mock(reads_weights=False)),
         load_inputs=load_inputs,
         retry_computation=lambda attempt: attempt(),
     )
