@@ -16,7 +16,7 @@ lengths of that scenario's referee. Ten rounds cannot hide that, so either final
 | Shares | Standby referees repeated the first one's queue 2 s later. Each now starts with its own share |
 | One execution for passed work | The header confirms an equal result. The load test paces no worker, so this gains nothing there, and halves the work of a referee with one GPU |
 | The last audits | Each conviction voids about one pass in the oldest round, and the next conviction came before its new auditor answered. One run finalized nothing for eight round lengths with an idle referee. The referee now runs those audits, which gives colluders no new draw |
-| Probations start together | Thirteen persistently faulty keys returned one by one, and each restarted a round. The referee also checks each one's first contribution at once |
+| Probations start after the incident, two per round | Thirteen persistently faulty keys returned during it, and each restarted a round. Returning 29 together cost about three rounds, because the referee needs one execution for each. It checks each one's first contribution at once |
 | A pause | At most 0.75 round lengths per new round, while three keys' work holds the oldest round |
 
 The rule was first checked in the executable model, where any unchecked header may be presumed at any time: exhaustive searches of 104,987, 563,621 and 561,101 states, and 400 random walks, found no violation.

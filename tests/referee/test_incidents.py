@@ -171,15 +171,16 @@ def test_new_round_waits_briefly_while_several_keys_hold_finality():
     assert not find_incident_blocker(script.state, script.time_ms)
 
 
-def test_keys_of_one_incident_return_together():
+def test_keys_return_after_their_incident_and_few_per_round():
     script = create_script(5)
-    for index in range(2):
+    for index in range(4):
         header = script.get_header(4, index)
         wrong_result = compute_result(header.body.slot, "other")
         script.apply(entries.RecordVerdict(Verdict(header, (), wrong_result)))
         script.time_ms += 500
     start_times = [item.start_ms for item in script.state.audits.probations.values()]
-    assert start_times == [script.time_ms - 500 + 4_000] * 2
+    last_conviction_ms = script.time_ms - 500
+    assert [item - last_conviction_ms for item in start_times] == [4_000, 4_000, 5_000, 4_000]
 
 
 def test_referee_runs_only_the_last_audits_of_an_overdue_round():

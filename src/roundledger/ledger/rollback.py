@@ -16,6 +16,8 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.probation import ProbationStatus
 
+RETURNS_PER_ROUND = 2
+
 
 def roll_back(
     state: LedgerState, first_round: RoundNumber, first_tainted_round: RoundNumber | None
@@ -92,10 +94,12 @@ def rederive_rounds(
 
 
 def _postpone_probations(state: LedgerState) -> None:
-    """The keys of one incident return together, so those that are still faulty share a rollback."""
-    for probation in state.audits.probations.values():
-        if probation.status is ProbationStatus.PENDING:
-            probation.start_ms = max(probation.start_ms, state.time_ms + state.policy.window_ms)
+    """Keys return after an incident, and so few per round that the referee checks them in time."""
+    probations, policy = state.audits.probations.values(), state.policy
+    pending = [item for item in probations if item.status is ProbationStatus.PENDING]
+    for position, probation in enumerate(pending):
+        delay_ms = policy.window_ms + position // RETURNS_PER_ROUND * policy.round_ms
+        probation.start_ms = max(probation.start_ms, state.time_ms + delay_ms)
 
 
 def apply_convictions(
