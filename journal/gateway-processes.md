@@ -19,8 +19,44 @@ one gateway, two thirds of a follower's time went to the gateway: 1,588 of 2,377
 
 Only the replica refuses a request. A gateway whose copy lags asks it and waits, so a slow gateway costs time and no errors.
 
+## Result
+
+`scale.toml` for 11 rounds without cheaters or faults, 6,000 real clients, on 32 idle cores. **One run each**, without the history checker:
+
+| | No gateway | Two per replica |
+|---|---|---|
+| Goodput | 0.996 | 0.999 |
+| Turnaround, p50 and p99, s | 0.45, 1.05 | 0.25, 0.58 |
+| A follower's own process, cores | 0.76 | 0.20 |
+| The leader's | 0.50 | 0.42 |
+| Longest stall of a replica, s | 0.22 | 0.10 |
+| CPU per contribution: replicas and gateways; aggregators; all, µs | 1,913; 1,556; 3,543 | 2,493; 1,516; 4,082 |
+| Servers' memory, GB | 2.6 | 4.1 |
+
+Gateways buy latency and headroom with CPU time: an idle one of the leader costs 0.15 cores for following the ledger. **The target of 1,000 µs is far off**, against a roofline of 320.
+The followers' gateways take 1,438 µs for about 4.2 HTTP requests, so a persistent stream is the next step there. The aggregators' 1,516 µs are in one event loop each.
+
+## A launch
+
+`scenarios/launch.toml` with 95% lean clients misses its targets of 0.96 and 1 s. It has not been run on an earlier release.
+
+| Run, one each | Goodput | Status p99, s |
+|---|---|---|
+| Full size on a shared machine, before enrollments were batched; the wipe came 25 s late | 0.73 | 7.7 |
+| Full size on 32 cores that waited for their host for 15% of their time; before repeated enrollments were filtered | 0.62 | 2.6 |
+| A sixth of the size on four shared cores, one gateway | 0.99 | 2.6 |
+
+The loss is therefore one of capacity. **Its cause was not traced.** The likely one: 5,700 uploads arrive within about a second, and at 0.5 ms each need 2.9 s of each aggregator's
+event loop, with 3 s left in the round. After the wipe two aggregators take them, with new handshakes and a repair.
+
+The slow status reads at a sixth of the size were the readers' first ones. With OpenSSL 3.0, a new connection costs the server 1.45 ms and the client 3.5 ms. 4,000 at once thus
+need 1.9 s of three gateways, and 1.4 s of each process of 400 readers. A gateway takes over a second to start, so only gateways that idle beforehand could absorb them.
+
 ## What went wrong
 
+- **Enrollments collapsed twice.** With 24 at a time, a loaded cluster enrolled 20 to 110 keys a second, so they now reach the leader in batches. Then 20,000 hosts had a goodput
+  of 0.10, with all three replicas at a full core and only 1,750 hosts contributing. Clients repeat an enrollment after 2.5 s, which is 8,000 requests a second, and the
+  replicas probably answered only attempts that had been abandoned. Gateways now join equal attempts, and answer those of enrolled keys. That run has not been repeated.
 - **Sizing by connections.** One gateway per 2,000 connections started seven per replica in a launch, because readers keep idle connections. On a machine with
   three times more runnable processes than cores, they starved their replicas, each start cost 3 s of CPU, and a round took 42 s. A gateway is now added for load
   only while each present one uses 60% of a core, which a starved one never does. They also run at a lower priority, whose gain was not measured.
