@@ -162,6 +162,7 @@ def _run_replay(
             result = future.result()
             replay.check_span(job, result)
             report_progress(replay.final_round_count, certified.round_number)
+        replay.verify_final_slots()
     state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
         finalization = replay.verify_finalization(state)

@@ -11,13 +11,11 @@ from msgspec.structs import replace
 from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.ledger.certification import (
-    build_final_slot,
     build_finalization,
     list_voided_contributions,
     list_voiding_convictions,
 )
-from roundledger.ledger.state import LedgerState, create_state
-from roundledger.protocol import entries
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.contributions import Header, Slot, build_contribution_tree
 from roundledger.protocol.digests import Digest
@@ -39,6 +37,7 @@ from roundledger.training.aggregation import StripeState
 from roundledger.training.exclusions import reads_chunks
 from roundledger.verify import spans
 from roundledger.verify.bases import TaintCheck
+from roundledger.verify.final_slots import FinalSlotCheck
 from roundledger.verify.job_runner import JobRunner
 from roundledger.verify.jobs import AuditedHeader
 from roundledger.verify.ledger_scan import find_base_path
@@ -86,12 +85,12 @@ class SpanChecker:
         self._from_sums = from_sums
         self.unchecked_sum_count = 0
         self._lineage = Lineage()
+        self._final_slots = FinalSlotCheck(runner)
         self._taint_check = TaintCheck(self._run.manifest)
         # By contribution id, then by auditor index.
         self._knowledge_digests: dict[int, dict[ParticipantIndex, list[Digest]]] = {}
-        # By round number: the commit of each final round, and the span that finalized it.
+        # By round number: the commit of each final round.
         self._final_commits: dict[int, CommittedRound] = {}
-        self._finalizing_spans: dict[int, spans.SpanJob] = {}
         self._compressed_contributions: dict[RoundNumber, bytes] = {}
         self._unaudited_counts: Counter[ParticipantIndex] = Counter()
         # The certified round and its contribution root.
@@ -114,7 +113,7 @@ class SpanChecker:
                 case spans.RoundCommitted(commit):
                     self._lineage.add_commit(commit)
                 case spans.RoundFinalized(commit):
-                    self._finalizing_spans[commit.round_number] = job
+                    self._final_slots.add_final_round(commit.round_number, job)
                     self._check_final_round(event)
                 case spans.PassesLogged(passes):
                     for item in passes:
@@ -126,14 +125,14 @@ class SpanChecker:
                     self.recomputation.exclusions = exclusions
                 case spans.EquivocationLogged():
                     self.counts["equivocation_proofs"] += 1
-                case spans.FinalSlotClaimed(log_index, header, final_slot):
-                    if final_slot != self._find_final_slot(header):
-                        raise VerificationError(
-                            f"ledger entry {log_index}: final_slot does not describe a "
-                            "contribution of a final round"
-                        )
+                case spans.FinalSlotClaimed():
+                    self._final_slots.add_claim(event)
         for signature_job in result.signature_jobs:
             self._window.submit_task(self._runner.run_job, signature_job, type(None))
+
+    def verify_final_slots(self) -> None:
+        """Call after the last span."""
+        self._final_slots.verify_claims(self._final_commits)
 
     def verify_finalization(self, state: LedgerState) -> Finalization:
         if self._certified_round is None:
@@ -189,22 +188,6 @@ class SpanChecker:
         if is_removed := reads_chunks(self._program, slot, self.recomputation.exclusions, ranges):
             self.skipped_slots.add(slot)
         return is_removed
-
-    def _find_final_slot(self, header: Header) -> entries.FinalSlot | None:
-        """Challenges after finality are rare, so a span is run again instead of kept in memory."""
-        round_number = header.slot.round_number
-        job = self._finalizing_spans.get(round_number)
-        events = self._runner.run_job(job, spans.SpanResult).events if job else []
-        for details in (
-            item.decode_details() for item in events if isinstance(item, spans.RoundFinalized)
-        ):
-            if header in details.headers:
-                contribution = details.final_round.contributions[details.headers.index(header)]
-                base_commit = details.final_round.base_commit or self._final_commits.get(
-                    round_number - 1
-                )
-                return build_final_slot(create_state(self._run), base_commit, contribution)
-        return None
 
     def _check_final_round(self, event: spans.RoundFinalized) -> None:
         commit, audited_headers = event.commit, []

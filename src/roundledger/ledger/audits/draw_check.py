@@ -91,7 +91,10 @@ class DrawChecker:
         table, generator = self._state.table, self._generator
         if repeats := command.repeats:
             rows = table.find_rows(read_column(repeats, "contribution_id"))
-            rows[~np.isin(rows, table.list_members(RowSet.UNDRAWN_REPEAT))] = MISSING
+            offsets = np.flatnonzero(rows != MISSING)
+            rows[offsets[table.arrays.orders[RowSet.UNDRAWN_REPEAT.value, rows[offsets]] == 0]] = (
+                MISSING
+            )
             yield from self._group_results(
                 "the repeat draw of contribution {}",
                 self._reject_stale(rows, repeats),

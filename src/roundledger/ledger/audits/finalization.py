@@ -1,6 +1,6 @@
 """What the state keeps of a round's contributions when the round becomes final."""
 
-from itertools import pairwise, repeat
+from itertools import repeat
 from operator import add
 
 import numpy as np
@@ -24,7 +24,7 @@ def _list_keys(table: Table, rows: Integers, status: Status) -> list[tuple[Parti
         return [()] * len(rows)
     indexes = tuple(table.list_indexes(assignments["auditor"]))
     bounds = offsets.searchsorted(np.arange(len(rows) + 1)).tolist()
-    return [indexes[start:stop] for start, stop in pairwise(bounds)]
+    return list(map(indexes.__getitem__, map(slice, bounds, bounds[1:])))
 
 
 def list_final_contributions(state: LedgerState, round_: Round) -> tuple[FinalContribution, ...]:
