@@ -30,6 +30,8 @@ class AuditRules:
         self.held_rounds: dict[Header, int] = {}
         # By convicted header: its challengers, until a second auditor or the referee has answered.
         self.unchecked_winners: dict[Header, set[int]] = {}
+        # By header and challenger: the log index of the latest dispute that opened.
+        self.dispute_indexes: dict[tuple[Header, int], int] = {}
         self._accepted_by_executor: defaultdict[int, list[AcceptedHeader]] = defaultdict(list)
 
     def apply_command(
@@ -111,8 +113,8 @@ class AuditRules:
             unconvicted = {
                 index
                 for index in winners
-                if max(self._timeline.conviction_indexes.get(index, [0]))
-                < self._timeline.challenge_indexes[header, index]
+                if max(self._timeline.conviction_indexes.get(index, [0])[::2])
+                < self.dispute_indexes[header, index]
             }
             if header.slot.round_number == attempt.round_number and unconvicted:
                 message = f"no second auditor checked challenger {min(unconvicted)}"

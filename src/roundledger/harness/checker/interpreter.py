@@ -135,7 +135,9 @@ class LedgerInterpreter:
             case entries.PresumeFakes(selection):
                 if timeline.revision_2_index > log_index:
                     self._report_stale_entry(Check.HONEST_WORK_KEPT, "revision 2 does not apply")
-                self._rollbacks.presume_fakes(selection.contribution_ids)
+                self._rollbacks.presume_fakes(
+                    selection.contribution_ids, self._audits.unchecked_winners
+                )
             case entries.Finalize(seal_index):
                 self._finalize_round(seal_index)
 

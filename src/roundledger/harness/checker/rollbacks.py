@@ -1,6 +1,6 @@
 """What convictions and proved fakes remove from the lineage, and the invariant of P4."""
 
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Container, Iterable, Iterator, Set
 
 from roundledger.harness.checker.inputs import GroundTruth
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
@@ -44,11 +44,16 @@ class RollbackRules:
         for varying in self._timeline.list_slot_headers(slot):
             self.taint_bases(varying)
 
-    def presume_fakes(self, contribution_ids: Iterable[int]) -> None:
-        """Only struck work that no referee has settled can be presumed false."""
+    def presume_fakes(
+        self, contribution_ids: Iterable[int], won_headers: Container[Header]
+    ) -> None:
+        """Only struck work that no referee has settled can be presumed false.
+
+        One of `won_headers`, whose challenger won a game, taints and still needs its check.
+        """
         for accepted in filter(None, map(self._timeline.find_contribution, contribution_ids)):
             if accepted.is_struck and not accepted.is_judged:
-                accepted.is_presumed_false = True
+                accepted.is_presumed_false = accepted.header not in won_headers
                 self._taint_influenced_bases(accepted)
 
     def taint_bases(self, fake: Header) -> None:

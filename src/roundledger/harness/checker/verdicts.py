@@ -38,6 +38,7 @@ class VerdictRules:
                 key = (header, challenge.body.challenger_index)
                 timeline.challenge_indexes.setdefault(key, log_index)
                 if not decision.is_rejected and isinstance(command, entries.OpenDispute):
+                    self._audits.dispute_indexes[key] = log_index
                     self._open_dispute(challenge.body)
                 elif not decision.is_rejected:
                     self._confirm_challenge(challenge.body, log_index)
