@@ -101,3 +101,19 @@ What aiohttp's client needed:
 - A cancelled TLS request still finishes in the background, to keep its connection.
 - uvloop logs an error if a handshake is cancelled in the iteration in which it is reset. Cancelled
   handshakes now get 0.1 s to end by themselves. Only load generators use uvloop as clients.
+
+## Third look, after link priorities and gateways
+
+`benchmarks.transport`, 600 connections, both servers at once on two cores each of a busy Xeon. Server CPU microseconds per request, the median of three runs; ours in plaintext is one run.
+
+| Request | Ours | aiohttp | Ours, TLS | aiohttp, TLS |
+|---|---|---|---|---|
+| POST 200 B | 75 | 102 | 89 | 118 |
+| POST 100 KB | 151 | 152 | 265 | 276 |
+| GET 100 KB | 328 | 187 | 366 | 271 |
+| POST 20 MB | 10,900 | 18,900 | 27,700 | 38,000 |
+| GET 20 MB | 14,500 | 12,500 | 31,900 | 36,700 |
+
+Ours is a quarter cheaper for polls and for large uploads, which are the load of a real run. Its anonymous downloads cost more, because they take turns on the link.
+The experiment has none of the limits, priorities, read thresholds or hand-offs to gateways. Those are most of our lines, and on aiohttp they would need its private protocol class. The server stays.
+In two plaintext runs, ours answered the 600 simultaneous downloads with `queued`, which that benchmark does not retry.

@@ -47,6 +47,9 @@ Its goodput was 0.892 with the fast growth, 0.992 with the slow one, and 0.998 a
 - **Refused readers came back in waves,** whose TLS handshakes filled the link for a moment and lowered the rate to a third of it.
 - **Delayed acknowledgements looked like a queue.** A turn of 8 KiB is less than one segment on loopback or with jumbo frames, so the client acknowledged it after 40 ms. A real host on the server's machine
   got 9 to 22 Mbit/s, and four readers of 1 MiB ranges held the estimate at 0.7 to 5 MB/s. A turn now has at least two segments, and the same readers reach 320 MB/s in 4.5 s. Spurious retransmissions no longer count as loss.
+- **The slow start cost round 1 on an idle link.** 51 hosts needed 200 MB of weights, and 26 of 117 slots were lost. While only participants wait, the first estimate now gains 60% per interval, and at the first
+  congestion returns to its value of three intervals earlier. Two runs then lost 2 and 0 slots.
+  A first version let readers inherit that estimate, and ignored round trips to loopback addresses. Rounds of the download surge then took 15 to 35 s instead of 8. Readers now start from the slow estimate, and the second change was dropped.
 - **A queue without a known rate had no timeout,** on the assumption that the rate was growing. Repair and relays can disturb every sample, so that it neither grows nor falls, and a reader then
   reached its own timeout. That may be why one `fetch` exited with 5 beside a wiped aggregator; that run was not reproduced. The wait now ends after at most 9 s.
 

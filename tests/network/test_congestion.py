@@ -16,7 +16,7 @@ SAMPLE_COUNT = 12
 BUFFER_SECONDS = 0.05
 
 
-def run_link(controller, capacity, seconds, slow_client_count=0):
+def run_link(controller, capacity, seconds, slow_client_count=0, *, is_for_hosts=False):
     """Return the share of `capacity` that was used, and the share of the bytes that was dropped."""
     queue_bytes = sent_bytes = dropped_bytes = 0
     # The samples show the queue of two intervals earlier.
@@ -30,7 +30,9 @@ def run_link(controller, capacity, seconds, slow_client_count=0):
         delays_us.append(1e6 * queue_bytes / capacity)
         is_full = delays_us.popleft() > MAX_QUEUE_DELAY_US
         samples = [is_full or index < slow_client_count for index in range(SAMPLE_COUNT)]
-        controller.observe_interval(samples, interval_bytes, is_limiting=True, is_disturbed=False)
+        controller.observe_interval(
+            samples, interval_bytes, is_limiting=True, is_disturbed=False, is_for_hosts=is_for_hosts
+        )
     return (sent_bytes - dropped_bytes) / (capacity * seconds), dropped_bytes / sent_bytes
 
 
@@ -41,6 +43,21 @@ def test_rate_follows_the_link_and_leaves_no_loss(slow_client_count):
         run_link(controller, capacity, 15, slow_client_count)
         used_share, loss_rate = run_link(controller, capacity, 30, slow_client_count)
         assert used_share > 0.85 and loss_rate < 0.001, capacity
+
+
+def test_hosts_reach_a_fast_link_in_about_a_second_and_readers_do_not():
+    controller = RateController()
+    run_link(controller, 1e9, 1.1, is_for_hosts=True)
+    assert controller.bytes_per_second > 125e6
+    run_link(controller, 1e9, 0.1)
+    assert controller.bytes_per_second < 6e6
+
+
+@pytest.mark.parametrize("capacity", [1.5e6, 3e6, 1e7, 125e6])
+def test_fast_start_ends_near_the_rate_of_the_link(capacity):
+    controller = RateController()
+    used_share, loss_rate = run_link(controller, capacity, 10, is_for_hosts=True)
+    assert used_share > 0.8 and loss_rate < 0.12
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ import math
 import socket
 import struct
 import sys
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -42,6 +43,10 @@ PROBING_GAIN = 0.1
 MAX_DISTURBED_GAIN = 0.03
 MIN_GAIN = 0.01
 MAX_GAIN = 0.15
+# Until the link is first full, while only hosts wait, whose first round depends on their weights.
+STARTUP_GAIN = 0.6
+# The samples that first show congestion are of the rate of this many intervals earlier.
+STARTUP_LAG_INTERVAL_COUNT = 3
 TRANSFER_RATE_GAIN = 0.01
 # The kernel's smoothed round trip keeps this much of its value at each acknowledgement.
 _RTT_RETENTION = 7 / 8
@@ -118,6 +123,9 @@ class RateController:
         self.transfer_bytes_per_second: float = MAX_TRANSFER_BYTES_PER_SECOND
         self.intervals_since_decrease = math.inf
         self._congested_rate = math.inf
+        # The lead of the fast start, which buffers can make wrong, so readers lose it.
+        self._startup_factor = 1.0
+        self._startup_rates = deque([math.inf], maxlen=STARTUP_LAG_INTERVAL_COUNT)
         # Of the latest interval. One alone is usually a burst that has already ended.
         self._is_congested = False
         self._mean_sent_rate = self._mean_congested_fraction = 0.0
@@ -133,12 +141,17 @@ class RateController:
         *,
         is_limiting: bool,
         is_disturbed: bool,
+        is_for_hosts: bool = False,
     ) -> None:
         """`results` has one `is_congested` per connection. `is_limiting`: a transfer waited.
 
         `is_disturbed`: a burst of unpaced bytes, in either direction, may have filled the link.
+        `is_for_hosts`: no reader's transfer waits.
         """
         self.intervals_since_decrease += 1
+        if not is_for_hosts:
+            self.bytes_per_second /= self._startup_factor
+            self._startup_factor = 1
         self._mean_sent_rate = _update_mean(self._mean_sent_rate, sent_bytes / INTERVAL_SECONDS)
         if self.intervals_since_decrease <= FEEDBACK_INTERVAL_COUNT:
             return
@@ -157,10 +170,14 @@ class RateController:
         is_onset = fraction > self._mean_congested_fraction + CONGESTION_ONSET_FRACTION
         self._mean_congested_fraction = _update_mean(self._mean_congested_fraction, fraction)
         if is_limiting and not is_onset:
-            self._increase_rate(MAX_DISTURBED_GAIN if is_disturbed else MAX_GAIN)
+            is_startup = is_for_hosts and self._congested_rate == math.inf and not is_disturbed
+            self._startup_rates.append(self.bytes_per_second if is_startup else math.inf)
+            self._startup_factor *= (1 + STARTUP_GAIN) / (1 + MAX_GAIN) if is_startup else 1
+            max_gain = MAX_DISTURBED_GAIN if is_disturbed else MAX_GAIN
+            self._increase_rate(STARTUP_GAIN if is_startup else max_gain)
 
     def _decrease_rate(self, is_limiting: bool) -> None:
-        rate = self.bytes_per_second
+        rate = min(self.bytes_per_second, *self._startup_rates)
         if not is_limiting:
             rate = min(rate, max(self._mean_sent_rate, rate / 2))
         if self.intervals_since_decrease > FEEDBACK_INTERVAL_COUNT + 1:
@@ -173,7 +190,7 @@ class RateController:
                 MIN_TRANSFER_BYTES_PER_SECOND, self.transfer_bytes_per_second / 2
             )
         self.bytes_per_second = max(MIN_BYTES_PER_SECOND, factor * rate)
-        self.intervals_since_decrease = 0
+        self.intervals_since_decrease, self._startup_factor = 0, 1
 
     def _increase_rate(self, max_gain: float) -> None:
         distance = math.log(self._congested_rate / self.bytes_per_second)

@@ -336,6 +336,7 @@ class LinkScheduler:
                 list(results),
                 current.sent_bytes,
                 is_limiting=current.has_waited,
+                is_for_hosts=not self._queues[Priority.BULK].size,
                 is_disturbed=any(
                     max(item.repaid_bytes, item.incoming_bytes) > rate * INTERVAL_SECONDS / 2
                     for item in (*earlier, current)
