@@ -51,12 +51,17 @@ event loop, with 3 s left in the round. After the wipe two aggregators take them
 
 The slow status reads at a sixth of the size were the readers' first ones. With OpenSSL 3.0, a new connection costs the server 1.45 ms and the client 3.5 ms. 4,000 at once thus
 need 1.9 s of three gateways, and 1.4 s of each process of 400 readers. A gateway takes over a second to start, so only gateways that idle beforehand could absorb them.
+The p99 was 2.6 s with 400, 600 and 4,000 readers alike, so the load generator's processes probably set it, not the servers.
+
+At a tenth of the size, with two gateways per replica and the history checker, `launches/one-wave.toml` gave 0.98 and `launches/five-machines.toml` 0.93, without a violation.
 
 ## What went wrong
 
 - **Enrollments collapsed twice.** With 24 at a time, a loaded cluster enrolled 20 to 110 keys a second, so they now reach the leader in batches. Then 20,000 hosts had a goodput
   of 0.10, with all three replicas at a full core and only 1,750 hosts contributing. Clients repeat an enrollment after 2.5 s, which is 8,000 requests a second, and the
-  replicas probably answered only attempts that had been abandoned. Gateways now join equal attempts, and answer those of enrolled keys. That run has not been repeated.
+  replicas answered only attempts that had been abandoned. Gateways now join equal attempts, and answer those of enrolled keys. That run has not been repeated, but 9,000 hosts
+  on four busy cores show the same: 40 s after the last enrollment, a replica still served 1,000 repeats a second and its gateway 60 polls. With the filter, the repeats
+  ended within 10 s at the replica, and the gateway served 1,800 polls a second. A replica without gateways has no such filter.
 - **Sizing by connections.** One gateway per 2,000 connections started seven per replica in a launch, because readers keep idle connections. On a machine with
   three times more runnable processes than cores, they starved their replicas, each start cost 3 s of CPU, and a round took 42 s. A gateway is now added for load
   only while each present one uses 60% of a core, which a starved one never does. They also run at a lower priority, whose gain was not measured.

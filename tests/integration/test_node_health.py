@@ -17,10 +17,10 @@ async def wait_for_node(cluster, node_name, state, problem_code=None):
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while True:
             with suppress(UnavailableError):
-                for node in (await cluster.fetch_status("replica-0")).nodes:
+                for node in (nodes := (await cluster.fetch_status("replica-0")).nodes):
                     codes = {None, *(problem.code for problem in node.problems)}
                     if (node.node_name, node.state) == (node_name, state) and problem_code in codes:
-                        return
+                        return nodes
             await asyncio.sleep(0.1)
 
 
@@ -33,8 +33,9 @@ async def check_faults(cluster):
     marker.unlink()
     cluster.links.heal()
     cluster.links.partition(["aggregator-2"], ["aggregator-0", "aggregator-1"])
-    await wait_for_node(cluster, "aggregator-2", "cut_off")
-    await wait_for_node(cluster, "aggregator-0", "active")
+    nodes = await wait_for_node(cluster, "aggregator-2", "cut_off")
+    names = [node.node_name for node in nodes for item in node.problems if item.code == "cut_off"]
+    assert names == ["aggregator-2"]
     cluster.links.partition(["aggregator-1"], cluster.run.manifest.list_replica_names())
     await wait_for_node(cluster, "aggregator-1", "unreachable")
     cluster.links.heal()
