@@ -2,6 +2,8 @@
 
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.amendments import LOCAL_STEPS, MAX_TRAINING_AMENDMENTS, TrainingAmendment
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.orders import AmendTraining
 
 
@@ -21,3 +23,8 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
     count = sum(isinstance(item.body.action, AmendTraining) for item in state.orders)
     if count >= MAX_TRAINING_AMENDMENTS:
         raise RejectedCommandError(f"a run can amend its training {MAX_TRAINING_AMENDMENTS} times")
+
+
+def compute_pass_suffix(state: LedgerState, signed_header: SignedHeader) -> Digest | None:
+    """Return what the signature of a pass must name. This is no rule of the transition."""
+    return signed_header.exclusions_digest
