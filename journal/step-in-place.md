@@ -60,3 +60,35 @@ The wrong guess was that the divider limits this kernel. On a hyperthread, the n
 | States hashed; sums hashed | 8; 7 | 5; 4 |
 
 That table is calculated. Half of a process's stripes take their turn at a time, which bounds the additional sums.
+
+## Measured
+
+`benchmarks.real_size --mixed-fleet` on an idle 32-core EPYC, with each aggregator pinned to its own cores: three alternating runs of 7090b2ca and 0d1328ec. The later commit also has other changes
+to the network and the replicas.
+
+| Run | Figure | Before | After |
+|---|---|---|---|
+| `--parameters 300000000 --stripes 4 --hosts 30 --round-seconds 6`, two cores per member, which is the full size's load on eight | Seal to commit, every round | 3.6 to 4.3 s | 1.7 to 2.2 s |
+| | Peak memory of all nodes, per parameter and copy | 21.9 to 25.2 bytes | 14.8 bytes |
+| `--parameters 75000000 --stripes 2 --hosts 250 --round-seconds 7 --equivocation-round 6`, one core per member, half of that load | Seal to commit, outside the rollback | 0.98 to 1.35 s | 0.80 to 0.94 s |
+| | Summing four rounds again, beside uploads | 7.0 to 7.5 s | 6.2 to 6.7 s |
+| | Peak memory of all nodes | 8.7 to 9.2 GB | 6.5 to 6.8 GB |
+
+On a busy Xeon, a process with four stripes of 37.5 million parameters held 13.1 bytes per parameter besides 0.38 GB, and 18.5 at the peak of a rollback. An archive's copy of a snapshot has since stopped loading it.
+A second profile, of one stripe of 75 million, scaled to about 465 core-seconds per round, of which sums and leverages took 71, the step and hashes 47, and coding and verifying sums 45.
+
+## What stands in the way
+
+**The targets of 1.5 s and 12 s are missed on that EPYC,** at about 2 s and, doubled, 13 s. Its cores are busy throughout: a result takes 11 ns per parameter there.
+
+| Part, in ns per parameter on the Xeon | AVX-512 | Kernels compiled for AVX2 | What would shorten it |
+|---|---|---|---|
+| Hashing 16 bytes | 4.3 | 4.3; the library still used AVX-512 | Half of those bytes are the sum, widened to int64. A narrower digest needs a new manifest version |
+| Adam in float64 | 3.2 | 5.8 | Exact steps only for the candidates of the top-k selection, after an estimate in float32. Not built |
+| Selecting and applying the delta | 0.9 | 1.2 | |
+
+The rollback gained least. That disk was fast, so decoding a compact sum, 3 ns, cost about what its smaller read saved. Replaying a committed round needs only its moments, which would save
+another 2 ns per round, or a tenth of a rollback. That was not built.
+
+**6,000 hosts** were not measured whole. With tiny stripes, one round took an aggregator with four stripes 26 core-seconds besides its TLS handshakes, before the overloaded load generator collapsed.
+That and ten times the per-byte work of 600 hosts give an estimate of 2,700 to 3,100 core-seconds.
