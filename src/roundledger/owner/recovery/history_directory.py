@@ -112,7 +112,10 @@ async def download_history(
     """Bring `directory` up to date. `shards_path` can spare the download of the shards."""
     run = directory.run
     if not (await Reader(session).fetch_status()).final_round:
-        raise ConfigurationError("the run has no final round yet")
+        raise ConfigurationError(
+            "the run has no final round yet, so no successor can start from it (`roundledger "
+            "continue` resumes a copy of its nodes)"
+        )
     certificate = None
     try:
         certificate = await _download_checkpoint(session, directory)
