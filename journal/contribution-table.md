@@ -19,7 +19,7 @@ parsed the entry's bytes itself, reached that.
 | Assignments and queues | A segment of a shared array per owner, moved when it doubles, and compacted at each finalization | Eight slots per row: the rules have no bound |
 | Headers | Their canonical bytes, in one block per entry | Objects, or one `bytes` each (first version): a state check then copied 27 MB twice |
 | Input of the kernels | Columns from msgspec's decoded entry | Parsing bytes in the kernels. Listeners need the decoded entry anyway, and a second parser would fix every record's layout |
-| Version 1 runs | The same table. Their planner uses views, and was not timed | A second state |
+| Version 1 runs | The same table. Their planner filters on columns, and then uses views | A second state |
 | Hashed inputs of draws | Unchanged. Followers cache the pool's encoding per version, and the leader encodes it for each plan | A cheaper digest, which needs a revision: 16% of planning |
 
 The pool, the convictions and the pardons stay dictionaries, because stored digests cover their order. The kernels read copies in the participants' columns. A wrong copy in the leader would
@@ -81,6 +81,8 @@ its aggregator from 277 to 285 MB. A replica's restart took 1.9 to 2.6 s of CPU,
 | Its memory at the start | 62 MB | 185 MB |
 | State of 20,000 hosts and six rounds | 28 MB | 38 MB |
 | Ten simulator seeds, whose entries hold a few items, CPU | 58 s | 64 s, under a sampling profiler |
+| A modelled version 1 run of 2,000 hosts, µs per contribution with the model | 155 | 257, and 780 on views alone |
+| `plan --hosts 600`, fully audited; sampled, CPU in single runs | 3.7 s; 15 s | 7.4 s; 13 s |
 | A field of a view, or its header | An attribute | 0.2 µs, or 2 µs |
 
 Skipping Numba's refresh of its target context saved 0.3 s and 36 MB in a trial, but needs its private interface. Loading cached machine code without Numba would remove most of both costs, and was not built.

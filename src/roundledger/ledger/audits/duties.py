@@ -10,6 +10,7 @@ from roundledger.ledger.audits.final_audits import iterate_referee_targets
 from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
+from roundledger.ledger.audits.version1.offers import list_offers
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import MISSING, KindCode, Location, ReasonCode, RowSet, Status
 from roundledger.ledger.table.storage import Table, read_column
@@ -92,13 +93,15 @@ def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[C
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
     if state.rules.draws_at_acceptance:
         return state.audits.queues
-    queues = defaultdict(list)
-    for audit in state.audits.iterate_audits():
-        # An overdue audit is offered to all who ever had it, which needs no further entry.
-        is_overdue = state.time_ms >= audit.deadline_ms
-        for index in audit.assignees if is_overdue else audit.assignees[-1:]:
-            if index in state.active_auditors:
-                queues[index].append(audit.contribution_id)
+    queues, table, offers = defaultdict(list), state.table, list_offers(state)
+    offsets, items = table.list_assignments(offers.rows, Status.OFFERED)
+    # An overdue audit is offered to all who ever had it, which needs no further entry.
+    is_offered = state.time_ms >= offers.deadlines_ms[offsets]
+    is_offered |= items["auditor"] == offers.assignees[offsets]
+    is_offered &= table.participants["is_active_auditor"][items["auditor"]]
+    ids = table.list_ids(offers.rows[offsets[is_offered]])
+    for index, key in zip(table.list_indexes(items["auditor"][is_offered]), ids, strict=True):
+        queues[index].append(key)
     return queues
 
 
@@ -144,18 +147,11 @@ def list_tasked_auditors(state: LedgerState, command: Command) -> list[Participa
         case StartProbation(target):
             return [target.participant_index]
         case AssignAudits():
-            deadline_ms = state.time_ms + state.policy.audit_timeout_ms
-            return [
-                audit.assignees[-1]
-                for audit in state.audits.iterate_audits()
-                if audit.deadline_ms == deadline_ms
-            ]
+            offers, deadline_ms = list_offers(state), state.time_ms + state.policy.audit_timeout_ms
+            return offers.list_assignees(offers.deadlines_ms == deadline_ms)
         case Tick() if not state.rules.draws_at_acceptance:
-            overdue = (
-                audit
-                for audit in state.audits.iterate_audits()
-                if state.time_ms >= audit.deadline_ms
-            )
+            offers = list_offers(state)
+            overdue = offers.iterate_audits(state.time_ms >= offers.deadlines_ms)
             return [index for audit in overdue for index in audit.assignees[:-1]]
         case _:
             return []

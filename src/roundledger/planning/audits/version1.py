@@ -11,11 +11,11 @@ from roundledger.ledger.audits.pool import compute_takeover_ms, find_peak, recor
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.version1.assignment import (
     compute_audit_takeover_ms,
-    count_free_capacities,
     get_excluded_auditors,
     list_due_audits,
     needs_referee,
 )
+from roundledger.ledger.audits.version1.offers import list_offers
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import RowSet
@@ -114,18 +114,18 @@ def plan_audits(
     moved_audits = list_due_audits(state, capacities.keys(), time_ms, max_count + 1)
     if len(moved_audits) > max_count:
         return AssignOldestAudits(_list_capacity_changes(state, capacities), (), (), max_count)
-    required_audits = [audit for audit in state.audits.iterate_audits() if audit.is_required]
+    offers = list_offers(state)
     if capacities:
-        coverage_count = count_free_capacities(required_audits, capacities).total()
+        coverage_count = offers.count_free_capacities(capacities, counts_optional=False).total()
     else:
-        coverage_count = REFEREE_AUDIT_CAPACITY - len(required_audits)
+        coverage_count = REFEREE_AUDIT_CAPACITY - int(offers.is_required.sum())
     coverage_count -= sum(audit.is_required for audit in moved_audits)
     targets = islice(iterate_coverage_targets(state, time_ms), max(0, coverage_count))
     coverage = tuple(AuditTarget(item.round_number, item.host_index) for item in targets)
 
     # During re-derivation, auditors' cores are better spent on substituting.
     is_rederiving = state.head_round + 1 < state.last_opened_round
-    idle_count = count_free_capacities(state.audits.iterate_audits(), capacities).total()
+    idle_count = offers.count_free_capacities(capacities, counts_optional=True).total()
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
     if not (
@@ -166,7 +166,7 @@ class SealDrawPlanner(AuditPlanner):
         return find_standing_blocker(self._state, round_) or find_abandoned_dispute(round_)
 
     def iterate_deadlines_ms(self) -> Iterator[int]:
-        return (audit.deadline_ms for audit in self._state.audits.iterate_audits())
+        yield from list_offers(self._state).deadlines_ms.tolist()
 
     def iterate_takeovers_ms(self) -> Iterator[int]:
         audits = self._state.audits.iterate_audits()
@@ -208,16 +208,14 @@ class SealDrawPlanner(AuditPlanner):
         self, capacities: dict[ParticipantIndex, int], time_ms: int
     ) -> dict[ParticipantIndex, int]:
         """If most auditors are silent, none lapses, so that the rest do not get every audit."""
-        policy = self._state.policy
-        for audit in self._state.audits.iterate_audits():
-            if audit.assignees and audit.deadline_ms <= time_ms and audit.is_required:
-                index = audit.assignees[-1]
-                end_ms, length_ms = self._lapses.get(index, (0, 0))
-                answer_ms = self._answer_times_ms.get(index, self._start_ms)
-                if max(end_ms, answer_ms + policy.audit_timeout_ms) <= time_ms:
-                    length_ms = 2 * length_ms or LAPSE_ROUND_COUNT * policy.round_ms
-                    self._lapses[index] = time_ms + length_ms, length_ms
-                    self._first_lapse_times_ms.setdefault(index, time_ms)
+        policy, offers = self._state.policy, list_offers(self._state)
+        for index in offers.list_assignees(offers.is_required & (offers.deadlines_ms <= time_ms)):
+            end_ms, length_ms = self._lapses.get(index, (0, 0))
+            answer_ms = self._answer_times_ms.get(index, self._start_ms)
+            if max(end_ms, answer_ms + policy.audit_timeout_ms) <= time_ms:
+                length_ms = 2 * length_ms or LAPSE_ROUND_COUNT * policy.round_ms
+                self._lapses[index] = time_ms + length_ms, length_ms
+                self._first_lapse_times_ms.setdefault(index, time_ms)
         lapsed = {index for index, (end_ms, _) in self._lapses.items() if time_ms < end_ms}
         remaining = {index: value for index, value in capacities.items() if index not in lapsed}
         return remaining if 2 * len(remaining) > len(capacities) else capacities

@@ -4,13 +4,13 @@ The beacon ranks all auditors for each audit, and the first candidate in that ra
 Going on or off line can therefore forgo an audit, but cannot attract another.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 from itertools import islice
 
 from roundledger.ledger.audits.coverage import is_predictable
 from roundledger.ledger.audits.pool import compute_takeover_ms
 from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.audits.version1.offers import list_offers
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.compilation import kernel
 from roundledger.ledger.table.layout import MISSING, Arrays, Status
@@ -57,12 +57,16 @@ def needs_referee(
 
 def list_referee_audits(state: LedgerState) -> list[Audit]:
     """Include those that have waited too long. The transition uses only `needs_referee`."""
-    live_auditors, time_ms = state.audits.capacities.keys(), state.time_ms
+    live_auditors, time_ms, offers = (
+        state.audits.capacities.keys(),
+        state.time_ms,
+        list_offers(state),
+    )
     return [
         audit
-        for audit in state.audits.iterate_audits()
+        for audit in offers.iterate_audits(offers.is_required)
         if needs_referee(state, audit, live_auditors, time_ms)
-        or (audit.is_required and time_ms >= compute_audit_takeover_ms(state, audit))
+        or time_ms >= compute_audit_takeover_ms(state, audit)
     ]
 
 
@@ -82,24 +86,17 @@ def list_due_audits(
     """Return the unassigned and overdue audits that another of `live_auditors` may run."""
 
     def is_due(audit: Audit) -> bool:
-        assignees = audit.assignees
-        is_assigned = bool(assignees) and assignees[-1] in state.active_auditors
         return (
-            not (is_assigned and time_ms < audit.deadline_ms)
             # A screen can precede the round's first beacon value.
-            and state.rounds[audit.round_number].audits.draw_index > 0
-            and not live_auditors <= {*get_excluded_auditors(state, audit), *assignees[-1:]}
+            state.rounds[audit.round_number].audits.draw_index > 0
+            and not live_auditors <= {*get_excluded_auditors(state, audit), *audit.assignees[-1:]}
             and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
-    return list(islice(filter(is_due, state.audits.iterate_audits()), max_count))
-
-
-def count_free_capacities(
-    audits: Iterable[Audit], capacities: Mapping[ParticipantIndex, int]
-) -> Counter[ParticipantIndex]:
-    """Return, by auditor, how far its share of `audits` is below its capacity, if it is."""
-    return Counter(capacities) - Counter(audit.assignees[-1] for audit in audits if audit.assignees)
+    offers = list_offers(state)
+    is_current = (offers.assignees != MISSING) & (time_ms < offers.deadlines_ms)
+    is_current &= state.table.participants["is_active_auditor"][offers.assignees]
+    return list(islice(filter(is_due, offers.iterate_audits(~is_current)), max_count))
 
 
 def _rank_first(
@@ -167,8 +164,7 @@ def assign_audits(
             _assign_audit(state, audit, capacities.keys())
     if not balanced_audits:
         return
-    required_audits = (audit for audit in state.audits.iterate_audits() if audit.is_required)
-    free_capacities = count_free_capacities(required_audits, capacities)
+    free_capacities = list_offers(state).count_free_capacities(capacities, counts_optional=False)
     for audit in balanced_audits:
         auditor_index = _assign_audit(state, audit, free_capacities.keys())
         free_capacities[auditor_index] -= 1
