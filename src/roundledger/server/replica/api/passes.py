@@ -1,5 +1,6 @@
 """Verifies the passes that auditors submit."""
 
+from roundledger.ledger.amendments import compute_pass_suffix
 from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.participation import SUBMIT_PASSES, PassesRequest, PresentedPass
@@ -87,6 +88,9 @@ class PassService:
             commitment = compute_trace_commitment(run_id, header.slot, step_digests)
             if commitment != header.trace_commitment:
                 raise InvalidRequestError(f"{subject} do not open the trace commitment")
-            if presented.audit_pass.exclusions_digest != audit.signed_header.exclusions_digest:
-                raise InvalidRequestError(f"{subject} are signed under other exclusions")
+            suffix = compute_pass_suffix(self._state, audit.signed_header)
+            if presented.audit_pass.exclusions_digest != suffix:
+                raise InvalidRequestError(
+                    f"{subject} are signed under other exclusions or training"
+                )
         return audit is not None
