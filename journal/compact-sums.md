@@ -45,3 +45,19 @@ Rounds of fewer than 245 hosts keep their updates, although a compact sum is sma
 **No gain in CPU was measurable.** The wrong guess was that reusing the stored sum would save most of a backup's cost. The vector kernels had already made 600 additions cheap:
 in one process, adding and verifying a stripe of 25 million parameters took 0.25 to 0.29 s, and encoding and verifying it 0.31 to 0.33 s. The reuse only pays for the code,
 and saves reading 245 MB and writing 90 MB. Retention copies the backup's bytes, so it encodes nothing. The parity still reads every update once.
+
+## Later measurements
+
+`benchmarks.sum_size --model HuggingFaceTB/SmolLM2-135M-Instruct --warmup-rounds 64`, whose earlier rounds have two hosts each:
+
+| Hosts | 10 | 40 | 75 | 150 | 300 | 450 | 600 |
+|---|---|---|---|---|---|---|---|
+| Bytes per parameter | 0.083 | 0.180 | 0.238 | 0.315 | 0.398 | 0.451 | 0.489 |
+
+Scaled to 1.2 billion parameters, with the deltas, that is 0.58 TB a day. No rollback was run on these updates; one adds its struck updates and abandoned deltas, of 20 MB each.
+
+Through `benchmarks.distant_bucket`, one group uploaded a backlog of 1.1 GB of updates in 18 s, on two contended cores and beside a state. Twice a full-size run needs 65 MB/s per group for updates, and 3 MB/s for sums.
+After that outage every member's takeover had expired, so a fifth of the blocks were uploaded twice. Members also copied a delta at the same moment, because their delays ended during one pause for the hosts' downloads; that is fixed.
+
+Backups now copy the stored compact sum, two members copy the parity, and the scrubber reads checksums. These were not timed one by one. The largest remaining item is that each member decodes and hashes its backup:
+0.28 core-seconds per member for 37.5 million parameters on contended cores. Comparing bytes with one member's verified backup would save two thirds of that.

@@ -14,8 +14,9 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
-from roundledger.protocol.api.mirror import LOCATE_DELTA, DeltaLookup
+from roundledger.protocol.api.mirror import LOCATE_DELTA, DeltaLookup, MirrorLocation
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.rpc import progress_listener
 from roundledger.server.aggregator.mirror import publisher, weights
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
@@ -200,6 +201,42 @@ async def test_a_delta_is_prefetched_before_its_commit(is_rolled_back):
         await client.load_commit()
     assert client.request_counts["get_mirror_object"] == is_rolled_back * STRIPE_COUNT
     assert client.request_counts.total() == 2 * is_rolled_back * STRIPE_COUNT
+
+
+@run_simulated
+async def test_an_unclaimed_prefetch_from_a_silent_mirror_delays_no_load(monkeypatch):
+    for module in mirror_client, transfers:
+        monkeypatch.setattr(module, "MAX_PARALLEL_OBJECTS", STRIPE_COUNT)
+    monkeypatch.setattr(mirror_client, "READ_TIMEOUT_MS", 10**7)
+    cluster = await start_cluster(1, host_count=3)
+    client = Client(cluster)
+    with client.downloader:
+        await client.load_commit()
+        await cluster.fill_round()
+        with cluster.mirror.disturb_cdn("silence"):
+            client.downloader.prefetch_deltas(2, 0)
+            cluster.replica.seal_round()
+            await asyncio.sleep(1)
+        cluster.replica.convict_participant(0)
+        await cluster.run_rounds(1)
+        assert await client.load_commit() < 1_000
+        await asyncio.sleep(cluster.state.policy.round_ms / 1000)
+        assert not client.downloader._tasks._tasks
+
+
+@pytest.mark.parametrize("changes", [{"byte_count": 2**36}, {"name": "shutdown"}])
+@run_simulated
+async def test_a_client_ignores_an_implausible_location(changes):
+    def edit_location(source, target, endpoint, message_type, data):
+        if message_type is not MirrorLocation:
+            return data
+        reply = decode(data, message_type)
+        return encode(replace(reply, objects=tuple(replace(i, **changes) for i in reply.objects)))
+
+    cluster = await start_cluster(5)
+    cluster.network.message_editors.append(edit_location)
+    await (client := Client(cluster)).load_commit()
+    assert not client.request_counts["get_mirror_object"]
 
 
 @run_simulated

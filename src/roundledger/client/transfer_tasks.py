@@ -21,6 +21,11 @@ class TransferTasks:
         for task in self._tasks:
             task.cancel()
 
+    def cancel_later(self, task: asyncio.Task[None], delay_ms: int) -> None:
+        """A call of `wait_for_task` revokes this."""
+        if not task.done():
+            self._set_timer(task, task.get_loop().call_later(delay_ms / 1000, task.cancel))
+
     async def wait_for_task(self, task: asyncio.Task[None], grace_ms: int) -> None:
         """Raise the task's error. If this call is cancelled, the task has `grace_ms` to end."""
         if not task.done():
@@ -28,9 +33,8 @@ class TransferTasks:
             try:
                 await asyncio.wait([task])
             except asyncio.CancelledError:
-                if self.keeps_tasks and not task.done():
-                    loop = asyncio.get_running_loop()
-                    self._set_timer(task, loop.call_later(grace_ms / 1000, task.cancel))
+                if self.keeps_tasks:
+                    self.cancel_later(task, grace_ms)
                 else:
                     task.cancel()
                 raise

@@ -242,6 +242,9 @@ class Downloader:
         stripe_indexes = iter(range(self._recipe.stripe_count))
         wait_ms = min(MAX_WAIT_MS, int(PREFETCH_ROUND_FRACTION * self.round_ms))
 
+        # A prefetch has no hedge, so it must not hold the permits of a load.
+        permits = asyncio.Semaphore(MAX_PARALLEL_OBJECTS)
+
         async def prefetch_stripes() -> None:
             for index in stripe_indexes:
                 lookup = DeltaLookup(index, RoundNumber(round_number), wait_ms=wait_ms)
@@ -250,7 +253,11 @@ class Downloader:
                     download.location = location
                     self._keep_delta(download)
                     for span, item in _list_mirror_parts(download):
-                        await self._start_mirror_part(self.session, download, span, item)
+                        task = await self._start_mirror_part(
+                            self.session, download, span, item, permits
+                        )
+                        if task:  # No load may ever claim it.
+                            self._tasks.cancel_later(task, self.round_ms)
 
         await run_concurrently(prefetch_stripes() for _ in range(MAX_PARALLEL_OBJECTS))
 
@@ -272,7 +279,9 @@ class Downloader:
         async def fetch_parts() -> None:
             for span, item in pending:
                 fetch_directly = partial(self._fetch_ranges, session, names, download, span)
-                if task := await self._start_mirror_part(session, download, span, item):
+                if task := await self._start_mirror_part(
+                    session, download, span, item, mirror.permits
+                ):
                     wait_for_task = partial(self._tasks.wait_for_task, task, self.round_ms)
                     await mirror.hedge_transfer(wait_for_task, fetch_directly, item.byte_count)
                     download.mirror_tasks.pop(span.start, task).cancel()
@@ -281,7 +290,12 @@ class Downloader:
         await run_concurrently(fetch_parts() for _ in parts[:MAX_PARALLEL_OBJECTS])
 
     async def _start_mirror_part(
-        self, session: Session, download: Download, span: range, item: MirrorObject
+        self,
+        session: Session,
+        download: Download,
+        span: range,
+        item: MirrorObject,
+        permits: asyncio.Semaphore,
     ) -> asyncio.Task[None] | None:
         """Return the transfer of `item`, which fills the bytes `span` unless it fails."""
 
@@ -304,12 +318,12 @@ class Downloader:
         if not (download.list_missing(span) and download.location and download.location.url):
             return None
         url = download.location.url
-        await mirror.permits.acquire()
+        await permits.acquire()
         if mirror.is_bypassed:
-            mirror.permits.release()
+            permits.release()
             return None
         task = download.mirror_tasks[span.start] = self._tasks.create_task(read_part(url))
-        task.add_done_callback(lambda _: mirror.permits.release())
+        task.add_done_callback(lambda _: permits.release())
         return task
 
     def _limit_request_bytes(self, max_bytes: int) -> int:
@@ -392,6 +406,9 @@ def _list_mirror_parts(download: Download) -> list[tuple[range, MirrorObject]]:
     if len(starts) != len(location.objects) or (
         len(starts) > 1 and part_bytes % download.range_bytes
     ):
+        return []
+    # Compact weights exceed the plain ones by less than this.
+    if any(item.byte_count > 2 * min(part_bytes, total_bytes) + 1024 for item in location.objects):
         return []
     return [
         (range(start, min(total_bytes, start + part_bytes)), item)

@@ -1,5 +1,9 @@
 """Aggregator endpoints that say which objects the mirror has, so that no request meets a 404."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField, RoundField
@@ -7,7 +11,8 @@ from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 
 
 class MirrorObject(Message, frozen=True):
-    name: str
+    # The pattern keeps a faulty aggregator from choosing the path of a client's request.
+    name: Annotated[str, Meta(pattern=r"^stripe-[0-9a-z-]{1,160}\.bin$")]
     # `hash_object` of its bytes.
     digest: Digest
     byte_count: Positive
