@@ -7,12 +7,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.derive import stepper
 from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
+from roundledger.server.aggregator.serve.weights import DOWNLOAD_IDLE_MS
 from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage import segment
@@ -192,3 +194,16 @@ async def test_a_sum_stays_in_memory_until_it_is_stored(monkeypatch):
     may_confirm.set()
     await wait_until(lambda: member.states.sums.seal_indexes)
     assert not additions
+
+
+@run_simulated
+async def test_weights_that_were_read_whole_do_not_delay_the_next_rebuild():
+    cluster = await Cluster(1, stripe_groups=((0,),), cache_bytes=1).start()
+    requests = []
+    for number in range(1, 13):
+        await run_derived_rounds(cluster, 1, is_finalized=True)
+        requests.append(ObjectRead(0, number, cluster.state.head_commit.results[0].weights))
+    start_ms = get_monotonic_ms()
+    replies = await asyncio.gather(*map(get_member(cluster).downloads.get_weights, requests[:8]))
+    assert [hash_object(reply.data) for reply in replies] == [item.digest for item in requests[:8]]
+    assert get_monotonic_ms() - start_ms < DOWNLOAD_IDLE_MS

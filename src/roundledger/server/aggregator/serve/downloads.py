@@ -63,7 +63,9 @@ class DownloadHandler:
             commit = await self._resolve_commit(request, lambda result: result.weights)
             await self._deriver.wait_for_commit(commit)
             values = await self._weights.obtain_weights(commit)
-        return select_range(request, serialize_weights(values))
+        reply = select_range(request, serialize_weights(values))
+        self._weights.record_reply(request.digest, is_whole=len(reply.data) == reply.total_bytes)
+        return reply
 
     async def get_delta(self, request: ObjectRead) -> ByteRange:
         store, digest = self._store, request.digest

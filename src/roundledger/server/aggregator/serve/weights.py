@@ -31,10 +31,11 @@ HISTORY_BURST_MS = 2_000
 HISTORY_DUTY_CYCLE = 0.2
 # A rebuild that takes longer has probably spanned a pause of the process.
 MAX_CHARGED_REBUILD_MS = 30_000
-# Weights that were read this lately are being downloaded. Evicting them would cause a rebuild for
-# each further range, so the next rebuild waits, up to the second limit.
+# Weights of which a range was read this lately are being downloaded. Evicting them would cause a
+# rebuild for each further range, so the next rebuild waits, up to the second limit.
 DOWNLOAD_IDLE_MS = 500
 MAX_EVICTION_DELAY_MS = 3_000
+EVICTION_POLL_MS = 10
 # Clients take a longer silence for a failure, so they are told to ask again.
 MAX_REPLY_DELAY_MS = 5_000
 # A rebuild that takes longer counts as hanging, and clients stop waiting for this process.
@@ -98,6 +99,7 @@ class WeightsBuilder:
         )
         self._file_retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         self.applied_delta_count = 0
+        self.record_reply = weights.record_reply
 
     def list_states(self) -> list[HeldState]:
         """Return the states in memory, newest first, including those that await their commits."""
@@ -163,10 +165,12 @@ class WeightsBuilder:
         async with self._permits.history:
             end_ms = get_monotonic_ms() + MAX_EVICTION_DELAY_MS
             while evicted := self._weights.find_next_evicted():
-                delay_ms = min(end_ms, evicted.last_read_ms + DOWNLOAD_IDLE_MS) - get_monotonic_ms()
+                delay_ms = (
+                    min(end_ms, evicted.last_range_ms + DOWNLOAD_IDLE_MS) - get_monotonic_ms()
+                )
                 if delay_ms <= 0:
                     break
-                await asyncio.sleep(delay_ms / 1000)
+                await asyncio.sleep(min(delay_ms, EVICTION_POLL_MS) / 1000)
             async with self._permits.limit_duty_cycle():
                 self._weights.add_cached(commit, values := await self._rebuild_weights(commit))
         return values

@@ -1,6 +1,7 @@
 """Weights of earlier rounds: a few in memory, and regularly spaced final ones on the disk."""
 
 import asyncio
+import math
 import re
 from contextlib import suppress
 from dataclasses import dataclass
@@ -27,6 +28,9 @@ class RoundWeights:
     commit: StripeCommit
     values: Int32Array
     last_read_ms: int = 0
+    # Of the latest reply with only a range. Until the first reply, the time of the rebuild.
+    last_range_ms: float = 0
+    is_served: bool = False
 
 
 class WeightsStore:
@@ -57,7 +61,17 @@ class WeightsStore:
         return cached.values
 
     def add_cached(self, commit: StripeCommit, values: Int32Array) -> None:
-        self._cached.put(commit.result.weights, RoundWeights(commit, values, get_monotonic_ms()))
+        now_ms = get_monotonic_ms()
+        self._cached.put(commit.result.weights, RoundWeights(commit, values, now_ms, now_ms))
+
+    def record_reply(self, digest: Digest, *, is_whole: bool) -> None:
+        """A reader that has received the whole weights needs them no longer."""
+        if cached := self._cached.get(digest):
+            if not is_whole:
+                cached.last_range_ms = get_monotonic_ms()
+            elif not cached.is_served:
+                cached.last_range_ms = -math.inf
+            cached.is_served = True
 
     def find_next_evicted(self) -> RoundWeights | None:
         cached = self.list_cached()
