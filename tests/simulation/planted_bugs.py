@@ -136,9 +136,10 @@ def keep_updates_on_tainted_bases(*_):
     return None
 
 
-@register_bug("progress", "planning.substitutes:SubstitutePlanner._compute_timeout_ms")
-def wait_long_for_silent_substitutes(compute_timeout_ms, *arguments):
-    return 1_000 * compute_timeout_ms(*arguments)
+@register_bug("progress", "planning.substitutes:SubstitutePlanner._estimate_times_ms")
+def wait_long_for_silent_substitutes(estimate_times_ms, *arguments):
+    durations_ms, timeouts_ms = estimate_times_ms(*arguments)
+    return durations_ms, 1_000 * timeouts_ms
 
 
 @register_bug("P3", "server.replica.leader.entry_checks:EntryChecker.verify_entries")
