@@ -12,6 +12,7 @@
 
 - *The dataset view carries the amendments.* `iterate_contribution` derives the program from it, so no caller can pair one round's data with another's steps, and the interface of runners did not change.
 - *A challenge names the training.* An auditor of 0.3.0 confirms the exclusions, ignores the new field, computes the old steps and would be convicted for its challenge. The transition rejects a challenge that names other training.
+- *So does a pass.* The first version let it copy the header's digest. A review by another model showed that a cheater could then execute the old steps, and have an auditor of 0.3.0 pass them. Both now name what the execution applied.
 - *A trace claim names it too,* so a fraud proof can carry the list as untrusted input. Otherwise amended rounds would have no proofs, like slots that read a replacement.
 - *The Llama's position in its shuffle* was the round times the steps. It is now the sum over the earlier rounds, or a lower count would repeat data.
 - *The norm cap stays.* Aggregators check it, and the outer optimizer ignores the scale.

@@ -47,6 +47,10 @@ async def start_and_amend(cluster):
     cluster.start_nodes()
     for index in HOSTS:
         cluster.start_participant(index, is_auditor=True)
+    await amend_after_round_2(cluster)
+
+
+async def amend_after_round_2(cluster):
     await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
     order = orders.Order(1, orders.AmendTraining(AMENDMENT.change))
     request = participation.OrderRequest(
@@ -157,3 +161,32 @@ def test_sequential_data_continues_after_each_amendment():
         for number in range(1, 8)
     ]
     assert counts == [0, 2, 4, 9, 14, 15, 16]
+
+
+def test_auditors_that_ignore_the_amendment_cannot_pass_the_manifest_s_steps():
+    """A cheater executes them, and signs under the amendment. Release 0.3.0 agrees with it."""
+    cluster, auditor_indexes = create_decoder_cluster(1, audit_timeout_ms=1_000), (50, 51)
+    empty_map = ChunkMap(Amendments(), 1)
+
+    async def fetch_empty_map(_, round_number):
+        return empty_map
+
+    async def run_scenario():
+        cluster.start_nodes()
+        resources = cluster.start_participant(0).resources
+        load_ranges = resources.load_mapped_ranges
+        resources.load_mapped_ranges = lambda downloader, *_: load_ranges(
+            downloader, empty_map, [range(len(TEST_TEXT))]
+        )
+        for index in auditor_indexes:
+            auditor = cluster.start_participant(index, is_host=False, is_auditor=True)
+            auditor.resources.exclusions.fetch_chunk_map = fetch_empty_map
+        await amend_after_round_2(cluster)
+        await cluster.wait_for_state(lambda state: state.head_round == LAST_ROUND)
+        assert not cluster.observer.state.rounds[3].get_contribution(0).is_reexecuted
+        cluster.start_participant(52, is_host=False, is_auditor=True)
+        return await cluster.wait_for_state(
+            lambda state: state.convictions or state.final_round >= 3
+        )
+
+    assert get_convictions(cluster.loop.run(run_scenario())).keys() == {0}

@@ -15,6 +15,7 @@ from roundledger.client.priorities import LoadPriorities
 from roundledger.client.reader import Reader
 from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
+from roundledger.protocol.amendments import Training, hash_pass_inputs, hash_training
 from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
 from roundledger.protocol.api.disputes import SUBMIT_HINT, Hint, HintRequest
 from roundledger.protocol.api.participation import (
@@ -104,7 +105,7 @@ async def _submit_challenge(
 ) -> None:
     header = signed_header.body
     result = execution.compute_result(context.run.run_id, header.slot)
-    training_digest = context.resources.exclusions.hash_training(header.slot.round_number)
+    training_digest = hash_training(execution.training)
     challenge = context.sign_statement(
         Challenge(context.participant_index, signed_header, result), training_digest
     )
@@ -280,7 +281,9 @@ class Auditor:
             return
         if _matches_header(context, execution, audit.task.header.body):
             context.emit_event(AuditPassed(audit.task.header.body.slot, audit.task.reason))
-            send_answer = partial(self._submit_pass, audit.task, execution.step_digests)
+            send_answer = partial(
+                self._submit_pass, audit.task, execution.step_digests, execution.training
+            )
         else:
             send_answer = partial(_submit_challenge, context, audit.task.header, execution)
         del execution  # A pass does not need the update's bytes.
@@ -334,7 +337,9 @@ class Auditor:
         for name in context.resources.referee_names:
             self._scope.create_task(send_hint(name))
 
-    async def _submit_pass(self, task: AuditTask, step_digests: tuple[Digest, ...]) -> None:
+    async def _submit_pass(
+        self, task: AuditTask, step_digests: tuple[Digest, ...], training: Training
+    ) -> None:
         context = self._context
         run_id, auditor_index = context.run.run_id, context.participant_index
         audit_pass = AuditPass(
@@ -346,7 +351,9 @@ class Auditor:
         if not self._unsent_passes:
             self._batch_event.clear()
             self._scope.create_task(self._submit_batch())
-        signed_pass = context.sign_statement(audit_pass, task.header.exclusions_digest)
+        signed_pass = context.sign_statement(
+            audit_pass, hash_pass_inputs(task.header.exclusions_digest, training)
+        )
         presented_pass = PresentedPass(signed_pass, step_digests)
         self._unsent_passes.append((presented_pass, sent_event := asyncio.Event()))
         if (

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from roundledger.client.session import WITNESS_COUNT, Session
-from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, hash_training
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS
 from roundledger.protocol.api.participation import Duties
@@ -51,10 +51,6 @@ class KnownExclusions:
         numbers += [task.header.body.slot.round_number for task in duties.disputes]
         digest = duties.exclusions_digest or NO_AMENDMENTS.compute_digest()
         self._observe_report(_Report(replica_name, digest, max(numbers)))
-
-    def hash_training(self, round_number: int) -> Digest | None:
-        """Return what a challenge of a confirmed round names."""
-        return hash_training(self.amendments.select_round(round_number).training)
 
     def forget_rounds(self) -> None:
         """Confirm every round again, because the ledger went back."""

@@ -1,7 +1,13 @@
 """The rules for changing what the slots of later rounds compute."""
 
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.protocol.amendments import LOCAL_STEPS, MAX_TRAINING_AMENDMENTS, TrainingAmendment
+from roundledger.protocol.amendments import (
+    LOCAL_STEPS,
+    MAX_TRAINING_AMENDMENTS,
+    TrainingAmendment,
+    hash_pass_inputs,
+    select_training,
+)
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.orders import AmendTraining
@@ -27,4 +33,5 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
 
 def compute_pass_suffix(state: LedgerState, signed_header: SignedHeader) -> Digest | None:
     """Return what the signature of a pass must name. This is no rule of the transition."""
-    return signed_header.exclusions_digest
+    training = select_training(state.training_amendments, signed_header.body.slot.round_number)
+    return hash_pass_inputs(signed_header.exclusions_digest, training)

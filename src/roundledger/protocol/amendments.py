@@ -34,6 +34,14 @@ def hash_training(training: Training) -> Digest | None:
     return hash_values("training", training) if training else None
 
 
+def hash_pass_inputs(header_suffix: Digest | None, training: Training) -> Digest | None:
+    """Return what a pass names. `training` is what its auditor executed.
+
+    An auditor of release 0.3.0 executes the manifest's steps, and copies `header_suffix`.
+    """
+    return hash_values("pass-inputs", header_suffix, training) if training else header_suffix
+
+
 class Amendments(Record, frozen=True):
     """With the manifest and the slot, they determine a contribution."""
 
@@ -53,7 +61,7 @@ class Amendments(Record, frozen=True):
         return hash_values("amendments", self)
 
     def compute_named_digest(self) -> Digest | None:
-        """Return what duties, and the signature of a header or a pass, name."""
+        """Return what duties, and the signature of a header, name."""
         return self.compute_digest() if self.exclusions or self.training else None
 
 

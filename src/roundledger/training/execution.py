@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from itertools import groupby
 from typing import NamedTuple, TypeVar
 
+from roundledger.protocol.amendments import Training
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest, hash_object, hash_values
@@ -94,6 +95,8 @@ class Execution:
     step_digests: tuple[Digest, ...]
     # The message of the `ProgramError` that this result stands for.
     declared_error: str | None = None
+    # The amendments that it applied.
+    training: Training = ()
 
     def compute_result(self, run_id: Digest, slot: Slot) -> SlotResult:
         commitment = compute_trace_commitment(run_id, slot, self.step_digests)
@@ -250,6 +253,7 @@ def iterate_contribution(
         stripe_digests=tuple(interpreter.digests[name] for name in names),
         update_digest=update_digest,
         step_digests=tuple(step_digests),
+        training=program.training,
     )
 
 
@@ -259,4 +263,6 @@ def _build_error_execution(program: Program, slot: Slot, error: ProgramError) ->
     payloads = tuple(bytes(get_update_bytes(recipe, index)) for index in range(recipe.stripe_count))
     digests = tuple(map(hash_object, payloads))
     step_digests = (hash_values("declared-error", slot),) * (program.step_count - 1)
-    return Execution(payloads, digests, compute_merkle_root(digests), step_digests, repr(error))
+    return Execution(
+        payloads, digests, compute_merkle_root(digests), step_digests, repr(error), program.training
+    )
