@@ -93,3 +93,59 @@ Summing those four rounds again took 19.6 s and delayed no round. A late joiner 
 
 The question for the same machines: which of those phases and costs did the changes move, are the four hard cases gone,
 and does a destroyed server cost a round?
+
+The run is of commit c86cb2d9, on new machines of the same sizes. Other tenants took 10% of the servers' cycles instead of 7%, which
+also inflates CPU times. The mirror is one more SeaweedFS machine, with an nginx cache on each host machine as its CDN, so
+a delta crosses the tunnel once per machine. One server with a replica was killed in round 4, and returned with an empty disk a minute later.
+
+Nine rounds were final after **1,172 s, against a limit of 1,170 s**, with that fault, a conviction and a late joiner. Goodput was
+0.998, and all 16 stripes were right. Medians of eleven rounds, with the first run's figure in brackets:
+
+| Phase ends | Half | 90% | Last | Limit (half; last) | Why the last were last |
+|---|---|---|---|---|---|
+| An aggregator has its results | 1.23 (1.15) | 1.63 (1.49) | 1.69 (1.69) | 0.32 | Half of the tail is on machines with a replica |
+| Commit | | | 1.65 (1.68) | 0.33 | The slowest group |
+| A host has verified weights | 3.4 (4.5) | 5.4 (6.2) | 6.4 (7.9) | 1.9; 2.5 | Partly slower machines: 27% of the tail was on the one that lost the most cycles. The first delta took up to 18 s, which cost six slots |
+| It has computed | 40.1 (41.6) | 63.9 (65.1) | 83.3 (84.9) | 33.8; 81.7 | Slower devices |
+| Its update is accepted | 48.2 (49.7) | 72.0 (73.0) | 87.8 (89.5) | 41.7; 89.6 | The same. The slowest host misses the deadline |
+| The update has its first pass | 76 (78) | 98 (101) | 113 (128) | 74; about 110 | A busy auditor |
+| The round is final | | | 452 in every round (748 in one) | 450 | |
+
+| The mean server, until | Seconds | Computing | Kernel and tunnel | Disk wait | Stolen | Idle | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| Results | 1.6 | 46% | 10% | 0% | 9% | 35% | 2 |
+| Deltas | 3.7 | 10% | 9% | 1% | 7% | 72% | 2 |
+| Acceptances | 67 | 14% | 15% | 1% | 11% | 60% | 15 |
+| The seal | 18 | 9% | 9% | 0% | 9% | 73% | 4 |
+
+| Request | Median, s | Slowest 1%, s |
+|---|---|---|
+| Locating a delta, which waits for it | 0.43 | 2.19 |
+| One stripe of a delta, from the mirror | 0.83 | 2.89 |
+| One stripe of an update | 1.97 | 2.54 |
+| Submitting passes, now batched for longer | 0.37 | 0.83 |
+
+| Per round, all servers | Before | After | Target | Limit |
+|---|---|---|---|---|
+| CPU of the nodes, core-seconds | 810 | 729: aggregators 602, replicas 122 | 400: **missed** | 73 |
+| Log entries | 1,300 | 570 | | |
+| Downloads that servers send to hosts | 11.8 GB | 0.07 GB | 0.59 | 0 |
+| Written to disk; read from it | 52 GB; 46 GB | 48 GB; 37 GB | | 35 GB; 0 |
+| Memory per parameter and copy, with the process's fixed part | 28 bytes; peak 43 | 18 to 19; peak 22 | 16: **missed** | 12 |
+| Archived: a round; one that was summed again (synthetic) | 0.56 GB; 11.8 GB | 0.56 GB; 0.60 GB | 0.83 | |
+| Summing four rounds again | 19.6 s | 19.0 s | 12: **missed** | 3 |
+| A late joiner at 100 Mbit/s (synthetic weights) | 412 s | 188 s | 210 | |
+
+No host ran out of memory. That also removed the fault behind the audit that held finality, so this run does not show what such an audit costs now.
+
+## What stands in the way
+
+- **The seal to the commit did not move,** although it halved on an idle machine ([step in place](step-in-place.md)). A mean server computes for
+  1.5 core-seconds in that interval (1.2 before), against the limit's 0.64, and idles for a third of it. Why it needs more than before is not traced.
+  Half of the hashed bytes are the aggregate digest's int64 totals, which the manifest's version fixes.
+- **Server CPU fell by a tenth here, and by a third on one machine** (700 to 465 core-seconds, scaled from one stripe). The wrong guess was that a slice predicts
+  it. These machines spend as long in the kernel as in user code, and the figures do not separate the nodes' share of that from the tunnel's.
+  After the uploads, when little is left to do, they still use 18% of their cores. That fixed cost is paid by 24 aggregators here, and by 12 on three servers.
+- **The replicas cost the same with less than half of the entries,** so the guess that entries were their cost was wrong, or the wiped replica and
+  the stolen cycles hide the gain. Heartbeats, polls and the aggregators' reports are next to count: an idle replica uses 0.13 cores on one machine.
+- **The scrubber still reads 37 GB per round.** Its rate is per process, so it grows with their number.
