@@ -32,7 +32,7 @@ async def test_audits_and_other_addresses_are_served_while_one_address_fills_the
 
     member = node.members[0]
     assert all(held.commit.round_number != 46 for held in member.states.list_cached())
-    async with member._shared.rebuild_permits.history:
+    async with member._shared.rebuild_permits.history.lock:
         reads = [asyncio.create_task(check_weights("noisy", number)) for number in range(1, 41)]
         await asyncio.sleep(10)
         await asyncio.wait_for(check_weights("noisy", 46), 10)

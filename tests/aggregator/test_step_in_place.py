@@ -12,6 +12,7 @@ from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator import sizes
 from roundledger.server.aggregator.derive import stepper
 from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
 from roundledger.server.aggregator.serve.weights import DOWNLOAD_IDLE_MS
@@ -207,3 +208,12 @@ async def test_weights_that_were_read_whole_do_not_delay_the_next_rebuild():
     replies = await asyncio.gather(*map(get_member(cluster).downloads.get_weights, requests[:8]))
     assert [hash_object(reply.data) for reply in replies] == [item.digest for item in requests[:8]]
     assert get_monotonic_ms() - start_ms < DOWNLOAD_IDLE_MS
+
+
+@run_simulated
+async def test_weights_are_stored_while_readers_occupy_the_rebuilds(monkeypatch):
+    monkeypatch.setattr(sizes, "DELTAS_PER_WEIGHTS_RATIO", 1)
+    cluster = await Cluster(1, stripe_groups=((0,),), cache_bytes=1).start()
+    async with get_member(cluster).weights._permits.history.lock:
+        await run_derived_rounds(cluster, 5, is_finalized=True)
+        assert cluster.list_files(0, ".weights")

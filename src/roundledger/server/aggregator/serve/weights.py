@@ -42,27 +42,11 @@ MAX_REPLY_DELAY_MS = 5_000
 MAX_REBUILD_MS = 600_000
 
 
-class RebuildPermits:
-    """Anyone can ask for old weights, so the rebuilds that audits need never wait behind those."""
-
+class RebuildQueue:
     def __init__(self) -> None:
-        self.audits = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
-        self.history = asyncio.Lock()
+        self.lock = asyncio.Lock()
         # When all earlier rebuilds would have ended if they had run at the duty cycle.
         self._budget_end_ms = 0.0
-        # Of the running rebuilds.
-        self._start_times_ms: list[int] = []
-
-    @contextmanager
-    def track_rebuild(self) -> Iterator[None]:
-        self._start_times_ms.append(start_ms := get_monotonic_ms())
-        try:
-            yield
-        finally:
-            self._start_times_ms.remove(start_ms)
-
-    def has_hanging_rebuild(self) -> bool:
-        return any(get_monotonic_ms() > item + MAX_REBUILD_MS for item in self._start_times_ms)
 
     @asynccontextmanager
     async def limit_duty_cycle(self) -> AsyncIterator[None]:
@@ -76,6 +60,29 @@ class RebuildPermits:
                 min(get_monotonic_ms() - start_ms, MAX_CHARGED_REBUILD_MS) / HISTORY_DUTY_CYCLE
             )
             self._budget_end_ms = max(self._budget_end_ms, start_ms) + cost_ms
+
+
+class RebuildPermits:
+    """Anyone can ask for old weights, so the rebuilds that audits need never wait behind those."""
+
+    def __init__(self) -> None:
+        self.audits = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
+        self.history = RebuildQueue()
+        # Stored weights shorten every reader's walk, so they must not wait behind those readers.
+        self.files = RebuildQueue()
+        # Of the running rebuilds.
+        self._start_times_ms: list[int] = []
+
+    @contextmanager
+    def track_rebuild(self) -> Iterator[None]:
+        self._start_times_ms.append(start_ms := get_monotonic_ms())
+        try:
+            yield
+        finally:
+            self._start_times_ms.remove(start_ms)
+
+    def has_hanging_rebuild(self) -> bool:
+        return any(get_monotonic_ms() > item + MAX_REBUILD_MS for item in self._start_times_ms)
 
 
 class WeightsBuilder:
@@ -126,7 +133,8 @@ class WeightsBuilder:
 
     async def copy_weights(self, commit: StripeCommit) -> Int32Array:
         """Return the verified weights of `commit` in a new array, which no cache holds."""
-        async with self._permits.history, self._permits.limit_duty_cycle():
+        queue = self._permits.files
+        async with queue.lock, queue.limit_duty_cycle():
             return await self._rebuild_weights(commit)
 
     async def reconcile_files(self) -> None:
@@ -162,7 +170,7 @@ class WeightsBuilder:
         return values
 
     async def _rebuild_old(self, commit: StripeCommit) -> Int32Array:
-        async with self._permits.history:
+        async with self._permits.history.lock:
             end_ms = get_monotonic_ms() + MAX_EVICTION_DELAY_MS
             while evicted := self._weights.find_next_evicted():
                 delay_ms = (
@@ -171,7 +179,7 @@ class WeightsBuilder:
                 if delay_ms <= 0:
                     break
                 await asyncio.sleep(min(delay_ms, EVICTION_POLL_MS) / 1000)
-            async with self._permits.limit_duty_cycle():
+            async with self._permits.history.limit_duty_cycle():
                 self._weights.add_cached(commit, values := await self._rebuild_weights(commit))
         return values
 
