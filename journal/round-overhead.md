@@ -99,3 +99,21 @@ failover, which favours it.
 
 Each member has to parse and verify every upload, where a relayed batch is trusted. A volunteer's
 uplink is also the scarcest link: 20 MB at 20 Mbit/s take 8 s once and 24 s three times.
+
+## After link priorities, gateways and the contribution table
+
+600 hosts with the real client, alternating with Flower on an idle 32-core EPYC: 0.372, 0.345 and 0.346 s against 1.07, 0.96 and 0.92 s, with no failed request. That is 2.8 times, on a day when Flower was slower than before.
+The first acceptance comes 100 ms after the opening, the seal after 325 to 350 ms, and the commit 16 to 21 ms later. 6,000 hosts did not finish within the 55 s that the run allowed, so they have no figure.
+
+Each aggregator's event loop works for 230 to 240 ms of that round. Its profile, sampled by thread CPU time on a busy machine, is flat:
+
+| Share of the loop | Work |
+|---|---|
+| 9% | Signatures |
+| 15% | Digests, checksums and validation |
+| About 25% | HTTP and sockets |
+| 12% | Following the ledger |
+| The rest | Decisions, relays and reports, none above 4% |
+
+Processes that take over HTTP, signatures and validation would remove about 29% by estimate, and persistent streams about 15%. Neither reaches a target alone, and neither was built; only shards by host divide all of it.
+The real client's 2,250 µs are a third aiohttp and a quarter the program.

@@ -15,7 +15,8 @@
 | Whole runs | Committed | Bytes over the necessary ones | Longest round |
 |---|---|---|---|
 | 50%, without and with a configured rate | 180 of 180, both | 1.16, both | 22.0 s |
-| 80%, beside a benchmark on the same cores | Every slot of six rounds: 192 of 288 scheduled | About 1.2 | 29.5 s |
+| 80%, two runs | Every slot of six rounds: 192 of 288 scheduled, both | About 1.15 | 29.5 and 31.2 s |
+| 50% with four stripes | 80 of 80 | 1.16 | 20.0 s |
 | 200%, without and with a configured rate | 159 of the 160 slots of four rounds in 80 s, and most of a fifth; the links' nominal capacity is 320 | About 1.25 | 17.8 and 18.0 s |
 
 ## Design
@@ -36,6 +37,7 @@
 - **Sixteen relay connections per node starved the uploads,** which have a longer round trip. One member's outgoing link then idled for 2 s and had to send alone for 9 s.
 - **The duplicates that remained came from small calls.** They waited behind 300 kB in the kernel, timed out, and started adoptions.
 - **Any wait for a turn counted as congestion,** so the turns could sustain themselves on a fast link. Now only a queue that lasts does, and fast writes raise the rate of turns.
+- **Hosts left a member that had once been slow,** so three of five links sent all deltas at 80%. They now keep one that answered their offer. The case was not run again.
 - **Omitting pings on busy connections** broke nodes whose silence timeouts differ, for 0.5% of a link. Dropped.
 
 ## What limits 80% and 200%

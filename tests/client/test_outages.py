@@ -1,12 +1,17 @@
 """Volunteers return soon after an outage that has lost their requests without a reset."""
 
 import asyncio
+import math
+from random import Random
 
 import pytest
 
-from roundledger.client.call_schedule import STALL_TIMEOUT_MS
+from roundledger.client.call_schedule import STALL_TIMEOUT_MS, CallSchedule, CallTiming
 from roundledger.client.events import SlotStarted
+from roundledger.client.retry_policy import get_retry_policy
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.network.node_health import NodeHealth
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from tests.client.scenarios import create_cluster
 from tests.simulation.loop import wait_until
 
@@ -33,3 +38,14 @@ def test_hosts_continue_before_their_stall_timeout_after_all_replicas_lose_power
         return get_monotonic_ms() - start_ms
 
     assert cluster.loop.run(measure_recovery_ms()) < STALL_TIMEOUT_MS / 2
+
+
+def test_silent_aggregator_stays_suspected_after_a_wait_for_its_turn():
+    suspects, timing = NodeHealth(20_000), CallTiming(0, 100, 100, 0, math.inf, 1000, None)
+    policy = get_retry_policy(UPLOAD_STRIPE)
+    schedule = CallSchedule("ab", policy, timing, suspects, NodeHealth(0), Random(0), 0)
+    schedule.start_attempt("a", 0)
+    schedule.record_progress("a", 1000, 0)
+    schedule.start_attempt("b", 1100)
+    schedule.record_reply("b", 1110)
+    assert suspects.is_suspected("a", 1110)

@@ -173,7 +173,7 @@ class CallSchedule:
         """Return its latency, which is negative for a long poll that ended early."""
         self._suspects.clear_node(node_name)
         self._stalls.clear_node(node_name)
-        if self._timing.deadline_ms == math.inf:
+        if self.policy.missing_fraction is not None:
             # A slower download shows a busy node. If its hosts left it, another would get twice
             # the uploads for several rounds.
             for name in self._start_ms:
