@@ -45,6 +45,9 @@ Real processes, 200 keys of which 30 are faulty, 28 rounds, c = 8.6, one run eac
 
 So five round lengths of lag cost one round of goodput.
 
+With all 600 keys on those four cores, `wrong-value.toml` scored 0.86 with a lag of 7.2, and 0.81 with 12.8 while the machine was busier. `false-passes.toml` scored 0.77 with 9.0, before probations were spaced.
+What remains is the audits' latency: in the traced runs, a round that held an undetected fake restarted up to three times, as its fakes were found over one to two round lengths.
+
 ## What failed
 
 - Presuming every unpassed contribution of a convicted key that only restarts the open round. The key had been correct in that round, and the restart cost 0.6 rounds. The presumption now starts at the round of the offence.
