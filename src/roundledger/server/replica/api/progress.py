@@ -42,6 +42,10 @@ def rank_participants(state: LedgerState) -> list[list[int]]:
     records = state.table.participants
     records = records[~records["is_convicted"]]
     executed, audited = records["executed_step_count"], records["audited_step_count"]
+    for item in state.advisories:  # `records` is a copy.
+        executed[records["participant_index"] == item.executor_index] -= get_local_steps(
+            state.manifest.recipe, state.training_amendments, item.slot.round_number
+        )
     totals = executed + audited
     order = np.lexsort((records["participant_index"], -totals))[: np.count_nonzero(totals)]
     ranks = 1 + np.searchsorted(-totals[order], -totals[order])
@@ -62,7 +66,7 @@ class RankingService:
     async def list_rankings(self, request: PageRead) -> RankingsReply:
         await self._applier.prepare_read(request)
         state = self._applier.state
-        if (key := (state.final_round, *state.convictions)) != self._key:
+        if (key := (state.final_round, len(state.advisories), *state.convictions)) != self._key:
             self._key, self._rows = key, rank_participants(state)
         rankings = tuple(
             Ranking(rank, ParticipantIndex(index), executed_count, audited_count)
