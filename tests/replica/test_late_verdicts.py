@@ -16,8 +16,12 @@ def test_verdict_that_arrives_after_finality_adds_one_advisory_and_convicts_the_
         (host_index,) = round_.reexecuted_hosts
         header = round_.headers[host_index]
         command = entries.RecordVerdict(Verdict(header, (), SlotResult(bytes(32), bytes(32))))
-        for _ in range(2):
-            await cluster.propose_command("referee-0", command)
+        commands = cluster.record_commands()
+        await cluster.propose_command("referee-0", command)
+        await cluster.wait_for_state_check()
+        (logged,) = [item for item in commands if isinstance(item, entries.RecordVerdict)]
+        assert logged.final_slot
+        await cluster.propose_command("referee-0", command)
         reply = await cluster.session.call_replica(reads.GET_CERTIFICATE, reads.CertificateRead())
         advisories = reply.certificate.finalization.advisories
         assert [advisory.slot for advisory in advisories] == [header.body.slot]

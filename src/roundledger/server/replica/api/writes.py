@@ -6,7 +6,6 @@ therefore never based on stale state, and a refused or repeated request logs not
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
 
 from roundledger.ledger import disputes, invites
 from roundledger.ledger.audits.rechecks import can_request_recheck
@@ -19,13 +18,15 @@ from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import Challenge
+from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order, verify_authorization
-from roundledger.protocol.orders import AddReferee, RemoveData, Retire
+from roundledger.protocol.orders import AddReferee, Order, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
@@ -77,6 +78,7 @@ class WriteService:
         invites = cluster.context.inherited_invites.values()
         self._inherited_orders = [item.probation_order for item in invites if item.probation_order]
         self._inherited_orders += cluster.context.initial_orders
+        self._inheritance_lock = asyncio.Lock()
 
     async def enroll(self, request: participation.EnrollRequest) -> participation.EnrollReply:
         state, invite = self._state, request.enrollment.invite.body
@@ -90,10 +92,10 @@ class WriteService:
             return command
 
         async with self._limiter.track_request(invite.invite_id or invite.fixed_index) as tracked:
-            await self._verify_signatures(command)
+            await self.verify_signatures(command)
             async with self._enrollment_permits:
-                await self._log_inherited_orders()
-                reply = await self._submit_command(build_command, tracked)
+                await self.log_inherited_orders()
+                reply = await self.submit_command(build_command, tracked)
             index = invites.find_enrolled_index(state, invite)
             assert index is not None
             return participation.EnrollReply(reply.position, index)
@@ -130,22 +132,27 @@ class WriteService:
             return command
 
         async with self._limiter.track_request(None) as tracked:
-            await self._verify_signatures(command)
-            await self._log_inherited_orders()
-            return await self._submit_command(build_command, tracked)
+            await self.verify_signatures(command)
+            await self.log_inherited_orders()
+            return await self.submit_command(build_command, tracked)
 
-    async def _log_inherited_orders(self) -> None:
+    async def log_inherited_orders(self) -> None:
         """They have the lowest numbers, so any other order would supersede them."""
-        for order in self._inherited_orders:
-            applied = self._state.orders
-            if not applied or applied[-1].body.sequence_number < order.body.sequence_number:
+        if not any(map(self._is_order_due, self._inherited_orders)):
+            return
+        async with self._inheritance_lock:  # Otherwise each enrollment would send every order.
+            for order in filter(self._is_order_due, self._inherited_orders):
                 await self._propose(entries.ApplyOrder(order))
+
+    def _is_order_due(self, order: Signed[Order]) -> bool:
+        applied = self._state.orders
+        return not applied or applied[-1].body.sequence_number < order.body.sequence_number
 
     async def submit_challenge(self, request: participation.ChallengeRequest) -> Reply:
         challenge, header = request.challenge, request.challenge.body.header.body
 
         async def build_command() -> Command | None:
-            await self._verify_signatures(entries.OpenDispute(challenge, None))
+            await self.verify_signatures(entries.OpenDispute(challenge, None))
             final_slot = None
             try:
                 final_slot = await self.load_final_slot(header)
@@ -162,7 +169,7 @@ class WriteService:
             return command
 
         async with self._limiter.track_request(challenge.body.challenger_index) as tracked:
-            return await self._submit_command(build_command, tracked)
+            return await self.submit_command(build_command, tracked)
 
     async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
         """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
@@ -172,16 +179,29 @@ class WriteService:
                 await self._check_rechecks(request.command)
             except RejectedCommandError as error:
                 return ProposeReply(self._state.position, str(error))
-        reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
-        if reply.rejection and isinstance(request.command, entries.RecordVerdict):
-            verdict = request.command.verdict
+        if isinstance(request.command, entries.RecordVerdict):
+            return await self._propose_verdict(request, request.command.verdict)
+        return await self._cluster.call_leader(LEADER_PROPOSE, request)
+
+    async def _propose_verdict(self, request: ProposeRequest, verdict: Verdict) -> ProposeReply:
+        """Add the final slot if the round is final, or has become so before the entry."""
+        state, header = self._state, verdict.header.body
+        reply = None
+        if header.slot.round_number > state.final_round or state.list_disputes(header):
+            reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
+            if not reply.rejection:
+                return reply
             await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
-            with suppress(RejectedCommandError):
-                final_slot = await self.load_final_slot(verdict.header.body)
-                command = entries.RecordVerdict(verdict, final_slot)
-                disputes.check_verdict(self._state, command)
-                return await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
-        return reply
+        else:
+            await self._applier.synchronize()
+        try:
+            command = entries.RecordVerdict(verdict, await self.load_final_slot(header))
+            disputes.check_verdict(state, command)
+        except RejectedCommandError:
+            return reply or await self._cluster.call_leader(LEADER_PROPOSE, request)
+        final_request = ProposeRequest(command)
+        verify_checksum(request)
+        return await self._cluster.call_leader(LEADER_PROPOSE, final_request)
 
     async def _check_rechecks(self, command: RequestRechecks) -> None:
         """No verdict could end the recheck of a header that its final round does not hold."""
@@ -193,11 +213,11 @@ class WriteService:
             if not can_request_recheck(self._state, recheck.header.body):
                 raise RejectedCommandError("the ledger takes no recheck of this header now")
 
-    async def _verify_signatures(self, command: Command) -> None:
+    async def verify_signatures(self, command: Command) -> None:
         await self._pacer.wait_for_turn()
         self._signatures.verify_command(command)
 
-    async def _submit_command(
+    async def submit_command(
         self, build_command: Callable[[], Awaitable[Command | None]], tracked: TrackedRequest
     ) -> Reply:
         """`build_command` returns None if the request has already taken effect."""
