@@ -17,6 +17,7 @@ from roundledger.network.certificates import RunAuthority
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.tls import get_client_context
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from tests.network.support import (
     DIGEST,
     ECHO,
@@ -32,6 +33,9 @@ from tests.network.support import (
     wait_until,
 )
 from tests.network.test_tls import build_context
+
+YIELDING_ROUTE = Route(NodeRole.REPLICA, "POST", "/yielding", yields_to_rounds=True)
+YIELDING_ECHO = Endpoint("yielding_echo", Echo, Echo, "Echo.", YIELDING_ROUTE)
 
 
 class IterationCounter:
@@ -131,10 +135,13 @@ def test_expensive_replies_are_encoded_in_separate_iterations(monkeypatch, is_lo
     uvloop.run(scenario())
 
 
-def test_round_traffic_passes_readers_that_wait_for_their_turn(monkeypatch):
+@pytest.mark.parametrize("call", [(GET_ITEM, ItemRead(0)), (YIELDING_ECHO, Echo())])
+def test_round_traffic_passes_readers_that_wait_for_their_turn(monkeypatch, call):
     async def scenario():
-        async with start_http() as fixture, TaskScope() as scope:
-            read = scope.create_task(fixture.call(GET_ITEM, ItemRead(0)))
+        service = EchoService()
+        service.bind(YIELDING_ECHO, service.return_request)
+        async with start_http(service=service) as fixture, TaskScope() as scope:
+            read = scope.create_task(fixture.call(*call))
             await wait_until(lambda: fixture.get_metric("requests_total") == 1)
             assert await fixture.call(ECHO, Echo()) == Echo()
             chunk = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 1))

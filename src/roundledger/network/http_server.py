@@ -112,7 +112,8 @@ class HttpServer:
         self._encoder = ReplyEncoder()
         self._credentials = CredentialVerifier(run_id, find_key) if run_id else None
         self._router: Router[_HandlerFactory] = Router()
-        self._round_routes: Router[Route] = Router()
+        # The GETs that rounds depend on, and the POSTs that they do not depend on.
+        self._reclassified_routes: Router[Route] = Router()
         self._public_routes: Router[Route] = Router()
         for endpoint in list_public_endpoints():
             if route := endpoint.route:
@@ -122,8 +123,8 @@ class HttpServer:
             if route := binding.endpoint.route:
                 create_handler = partial(self._create_handler, binding, route)
                 self._router.add_route(route.method, route.path, create_handler)
-                if route.is_round_traffic:
-                    self._round_routes.add_route(route.method, route.path, route)
+                if route.is_round_traffic or route.yields_to_rounds:
+                    self._reclassified_routes.add_route(route.method, route.path, route)
 
     def add_page(self, path: str, build_page: Callable[[], Page | Awaitable[Page]]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
@@ -222,9 +223,11 @@ class HttpServer:
 
     def _classify_request(self, connection: ClientConnection) -> TrafficClass:
         """This precedes the turn, so it neither unquotes the path nor parses the query."""
-        if connection.method == b"POST" or self._round_routes.find_route(
-            "GET", connection.target.decode("latin-1").partition("?")[0]
-        ):
+        is_post, path = connection.method == b"POST", connection.target.partition(b"?")[0]
+        route = self._reclassified_routes.find_route(
+            "POST" if is_post else "GET", path.decode("latin-1")
+        )
+        if is_post != bool(route):
             self._limits.counters["round_requests"] += 1
             return self._limits.round_traffic
         return self._limits.reader_traffic

@@ -81,8 +81,10 @@ class Route:
     path: str
     # The reply is raw bytes that the path's `{digest}` identifies, so any cache may keep it.
     immutable: bool = False
-    # Rounds depend on this GET. Like every POST, it never queues behind the requests of readers.
+    # Rounds depend on this GET. Like a POST, it never queues behind the requests of readers.
     is_round_traffic: bool = False
+    # This POST queues with the requests of readers.
+    yields_to_rounds: bool = False
     # The request must name its protocol version, because a wrong one could convict its sender.
     needs_version: bool = False
 
