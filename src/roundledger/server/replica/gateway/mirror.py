@@ -1,27 +1,24 @@
 """A gateway's copy of its replica's state, and of whether that replica serves."""
 
 import asyncio
-from collections.abc import Callable, Hashable
-from typing import Any, TypeVar, cast
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Transport
+from roundledger.server.replica.api.ledger_source import LedgerSource
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS
 from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.gateway.shared_calls import SharedCalls
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.server.replica.state.applier import MAX_MEMOIZED_VALUES
 from roundledger.server.state_digests import StateDigests
 from roundledger.server.waiting import ChangeNotifier
-
-T = TypeVar("T")
 
 # From the start of the call that returned a view. Afterwards, requests ask the replica first.
 VIEW_LIFETIME_MS = 3 * endpoints.FOLLOW_WAIT_MS
@@ -30,31 +27,28 @@ RETRY_DELAY_MS = 20
 IDLE_INTERVAL_MS = 400
 
 
-class LedgerMirror:
-    """A `LedgerSource`. `run` raises `CorruptMemoryError` if the copy differs from the original."""
+class LedgerMirror(LedgerSource):
+    """`run` raises `CorruptMemoryError` if the copy differs from the original."""
 
     def __init__(
         self, state: LedgerState, transport: Transport, replica_name: str, settings: ReplicaSettings
     ) -> None:
-        self.state = state
+        super().__init__(state, settings)
         self.applied_index: int = state.log_index
         self.view = endpoints.ReplicaView(f"the gateway of {replica_name} has not caught up yet")
-        self.entry_listeners: list[Callable[[Outcome], None]] = []
         self.view_listeners: list[Callable[[], None]] = []
         # Notified after each reply of the replica, and after each failure.
         self.changes = ChangeNotifier()
         self.has_caught_up = False
         self._transport = transport
         self._replica_name = replica_name
-        self._settings = settings
-        self._view_expiry_ms = self._applied_ms = 0
+        self._view_expiry_ms = 0
         self._is_current = False
         self._waiter_count = 0
         self._is_needed = asyncio.Event()
         self._digests = StateDigests()
         self._digests.hash_state(state, self.applied_index)
         self._barriers = SharedCalls(self._run_barrier)
-        self._memoized_values: dict[Hashable, Any] = {}
 
     async def run(self, has_polls: Callable[[], object]) -> None:
         while True:
@@ -79,18 +73,6 @@ class LedgerMirror:
 
     def is_available(self) -> bool:
         return self.view.refusal is None
-
-    def memoize(self, key: Hashable, compute_value: Callable[[], T]) -> T:
-        values = self._memoized_values
-        if key not in values:
-            if len(values) >= MAX_MEMOIZED_VALUES:
-                values.clear()
-            values[key] = compute_value()
-        return cast(T, values[key])
-
-    def estimate_time_ms(self) -> int:
-        tick_interval_ms = self._settings.compute_tick_interval_ms(self.state.policy.round_ms)
-        return self.state.time_ms + min(get_monotonic_ms() - self._applied_ms, 2 * tick_interval_ms)
 
     async def catch_up(self, barrier: endpoints.Barrier = endpoints.Barrier.APPLIED) -> None:
         """Wait for all that the replica has applied, and so for all that any gateway has shown."""

@@ -2,12 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Hashable
-from typing import Any, TypeVar, cast
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.log import LogDivergedError
-from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, DecodingError
 from roundledger.protocol.history import ChainLink
@@ -15,6 +13,7 @@ from roundledger.protocol.identifiers import (
     LogIndex,
 )
 from roundledger.protocol.replies import EpochSupersededError, UnavailableError
+from roundledger.server.replica.api.ledger_source import LedgerSource
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.settings import ReplicaSettings
@@ -26,17 +25,14 @@ from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.framing import compute_checksum
 from roundledger.storage.snapshot import write_snapshot
 
-T = TypeVar("T")
-
 MIN_SNAPSHOT_INTERVAL_BYTES = 1024 * 1024
-MAX_MEMOIZED_VALUES = 256
 # A replica that is further behind the commit index does not hash its state.
 MAX_CHECK_LAG_ENTRIES = 2_000
 
 logger = logging.getLogger(__name__)
 
 
-class Applier:
+class Applier(LedgerSource):
     def __init__(
         self,
         snapshot: Snapshot,
@@ -46,9 +42,7 @@ class Applier:
         checker: StateChecker,
         settings: ReplicaSettings,
     ) -> None:
-        self.state = snapshot.state
-        # Called synchronously after each entry.
-        self.entry_listeners: list[Callable[[Outcome], None]] = []
+        super().__init__(snapshot.state, settings)
         # Notified after each batch of entries and at each change of role.
         self.changes = ChangeNotifier()
         self._snapshot = snapshot
@@ -57,10 +51,7 @@ class Applier:
         self._history = history
         self._checker = checker
         self._expected_head = self._get_head()
-        self._settings = settings
-        self._applied_ms = 0
         self._applied_bytes = 0
-        self._memoized_values: dict[Hashable, Any] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -70,22 +61,7 @@ class Applier:
                 await self._cluster.role_changes.wait_for_change()
                 self.changes.notify()
 
-    def memoize(self, key: Hashable, compute_value: Callable[[], T]) -> T:
-        """Share a value derived from the state between requests, until the next entry."""
-        values = self._memoized_values
-        if key not in values:
-            if len(values) >= MAX_MEMOIZED_VALUES:
-                values.clear()
-            values[key] = compute_value()
-        return cast(T, values[key])
-
-    def estimate_time_ms(self) -> int:
-        """Estimate the leader's ledger clock. It informs clients and decides nothing."""
-        tick_interval_ms = self._settings.compute_tick_interval_ms(self.state.policy.round_ms)
-        return self.state.time_ms + min(get_monotonic_ms() - self._applied_ms, 2 * tick_interval_ms)
-
     async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:
-        """Wait until this replica serves and has applied `log_index`, or raise unavailable."""
         state, log = self.state, self._cluster.log
         if await self.changes.wait_until(
             lambda: state.log_index >= log_index and log.is_available(), timeout_ms
@@ -107,7 +83,6 @@ class Applier:
             raise error_type(f"the read pins epoch={read.epoch}; the replica is in epoch {epoch}")
 
     async def synchronize(self) -> None:
-        """Wait for every entry that was committed before this call."""
         await self._cluster.wait_until_serving()
         await self._cluster.log.wait_for_read_barrier(PEER_TIMEOUT_MS)
 
