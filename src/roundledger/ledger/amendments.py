@@ -22,6 +22,8 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
     if not state.rules.amends_training:
         raise RejectedCommandError("the training can be amended only under revision 2")
     program = state.manifest.recipe.program
+    if action.change.is_upper or action.change.upper_step_factor:
+        raise RejectedCommandError("an order cannot set a level")
     if not action.change.local_steps:
         raise RejectedCommandError("the order changes nothing")
     if LOCAL_STEPS not in program.settings:

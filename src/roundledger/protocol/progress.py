@@ -1,6 +1,6 @@
 """How much a run has trained, in the units that its users compare."""
 
-from roundledger.protocol.amendments import LOCAL_STEPS, Training, select_training
+from roundledger.protocol.amendments import Training, compute_work_size, select_training
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.recipe import Recipe
 
@@ -23,8 +23,5 @@ def count_step_tokens(recipe: Recipe) -> int | None:
 
 
 def get_local_steps(recipe: Recipe, training: Training, round_number: int) -> int:
-    """Return the local steps of each contribution to that round."""
-    amended = (
-        item.change.local_steps for item in reversed(select_training(training, round_number))
-    )
-    return next(filter(None, amended), recipe.program.settings.get(LOCAL_STEPS, 1))
+    """Return the local steps of a lower slot of that round."""
+    return compute_work_size(recipe, select_training(training, round_number)).lower_steps

@@ -21,7 +21,10 @@ from roundledger.training.program import Program
 
 
 class ChunkMap:
-    """Maps the chunk indexes that one round asks for to those that it reads."""
+    """Maps the chunk indexes that one round asks for to those that it reads.
+
+    For a slot of the upper level, `amendments` come from `select_level` or `select_named`.
+    """
 
     def __init__(self, amendments: Amendments, round_number: int) -> None:
         self.amendments = amendments.select_round(round_number)

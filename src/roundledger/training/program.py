@@ -13,7 +13,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from roundledger.protocol.amendments import LOCAL_STEPS, Training
+from roundledger.protocol.amendments import (
+    LOCAL_STEPS,
+    Training,
+    compute_work_size,
+    get_work_factor,
+)
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -35,8 +40,8 @@ from roundledger.training.memory import allocate_array
 from roundledger.training.weights import Weights
 
 Settings = Mapping[str, int]
-# Audits and disputes still execute the rounds from before an amendment.
-MAX_AMENDED_PROGRAMS = 4
+# Audits and disputes still execute the rounds from before an amendment, at both levels.
+MAX_AMENDED_PROGRAMS = 6
 
 
 class ProgramError(RoundledgerError):
@@ -186,7 +191,7 @@ class Program(ABC):
         return Graph(self.recipe, self.build_steps())
 
     def amend_training(self, training: Training) -> Self:
-        """Return the program of a round to which exactly the amendments `training` apply."""
+        """Return the program of a slot to which exactly the amendments `training` apply."""
         if training == self.training:
             return self
         unamended = self._unamended or self
@@ -196,7 +201,10 @@ class Program(ABC):
     def _load_amended(self) -> Callable[[Training, str], "Program"]:
         @lru_cache(MAX_AMENDED_PROGRAMS)
         def load_amended(training: Training, device: str) -> Program:
-            settings = {**self.settings, LOCAL_STEPS: training[-1].change.local_steps}
+            settings = dict(self.settings)
+            if LOCAL_STEPS in settings:
+                lower_steps = compute_work_size(self.recipe, training).lower_steps
+                settings[LOCAL_STEPS] = lower_steps * get_work_factor(training)
             spec = replace(self.recipe.program, settings=settings)
             program = type(self)(replace(self.recipe, program=spec))
             program.device, program.training, program._unamended = device, training, self
@@ -204,18 +212,21 @@ class Program(ABC):
 
         return load_amended
 
+    @cached_property
+    def step_stride(self) -> int:
+        """The steps of data that each slot of the round is given. A lower slot reads a prefix."""
+        return compute_work_size((self._unamended or self).recipe, self.training).upper_steps
+
     def count_earlier_steps(self, round_number: int) -> int:
-        """Return the local steps of one host in all rounds before `round_number`.
+        """Return the sum of `step_stride` over all rounds before `round_number`.
 
         A program that reads its data in sequence continues from there after an amendment.
         """
-        local_steps = (self._unamended or self).settings[LOCAL_STEPS]
-        step_count = (round_number - 1) * local_steps
+        size = compute_work_size((self._unamended or self).recipe, ())
+        step_count = (round_number - 1) * size.upper_steps
         for item in self.training:
-            step_count += (round_number - item.first_round) * (
-                item.change.local_steps - local_steps
-            )
-            local_steps = item.change.local_steps
+            old_stride, size = size.upper_steps, size.apply_change(item.change)
+            step_count += (round_number - item.first_round) * (size.upper_steps - old_stride)
         return step_count
 
     def replace_steps(self, steps: Sequence[Step]) -> Self:

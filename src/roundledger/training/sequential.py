@@ -47,12 +47,13 @@ class SequentialRun:
             )
         )
 
-    def execute_slot(self, host_index: int) -> Execution:
+    def execute_slot(self, host_index: int, is_upper: bool = False) -> Execution:
         """Return a host's contribution to the next round."""
         slot = Slot(
             RoundNumber(self.round_count + 1), self.weights.digest, ParticipantIndex(host_index)
         )
-        dataset = apply_amendments(self.program, slot, self._dataset, self.amendments)
+        amendments = self.amendments.select_level(slot.round_number, is_upper)
+        dataset = apply_amendments(self.program, slot, self._dataset, amendments)
         return execute_contribution(self.program, slot, self.weights, dataset)
 
     def advance_round(self, host_indexes: Iterable[int]) -> list[StripeResult]:
