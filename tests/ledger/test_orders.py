@@ -67,7 +67,7 @@ def test_replica_key_must_be_new_and_version_1_timing_is_fixed():
     script = LedgerScript()
     for action, text in [
         (orders.ReplaceReplicaKey(3, FIRST_KEY), "no replica_index=3"),
-        (orders.ReplaceReplicaKey(0, script.state.replica_keys[1]), "already a replica key"),
+        (orders.ReplaceReplicaKey(0, script.state.nodes.replica_keys[1]), "already a replica key"),
         (TIMING, "is fixed"),
     ]:
         script.expect_rejection(ApplyOrder(build_order(1, action)), text)

@@ -82,7 +82,7 @@ def test_stored_malformed_addition_is_no_referee():
 
 @simulate()
 async def test_replaced_replica_key_never_returns(cluster):
-    keys = (cluster.state.replica_keys[0], b"\1" * 32, b"\2" * 32)
+    keys = (cluster.state.nodes.replica_keys[0], b"\1" * 32, b"\2" * 32)
     for key in keys[1:]:
         await submit_order(cluster, orders.ReplaceReplicaKey(0, key))
     for replica_index, key in enumerate(keys[:2]):

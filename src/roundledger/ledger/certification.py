@@ -15,7 +15,8 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
+from roundledger.protocol.node_set import KeyChange
+from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import Signed
 
 
@@ -120,7 +121,7 @@ def build_credit_notice(state: LedgerState, participant_index: ParticipantIndex)
 
 
 def list_key_replacements(state: LedgerState) -> tuple[Signed[Order], ...]:
-    return tuple(item for item in state.orders if isinstance(item.body.action, ReplaceReplicaKey))
+    return tuple(item for item in state.nodes.orders if isinstance(item.body.action, KeyChange))
 
 
 def list_withdrawals(state: LedgerState) -> tuple[Withdraw, ...]:

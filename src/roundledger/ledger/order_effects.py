@@ -6,7 +6,7 @@ from roundledger.ledger.invites import list_selected_indexes
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
-from roundledger.protocol import orders
+from roundledger.protocol import nodes, orders
 from roundledger.protocol.signatures import Signed
 
 _REVOCATIONS = orders.Revoke, orders.RevokeInvites
@@ -36,8 +36,11 @@ def _undoes_action(state: LedgerState, later: orders.Action, earlier: orders.Act
             return first_index == second_index
         case orders.AddReferee(first_index), orders.RemoveReferee(second_index):
             return first_index == second_index
+        case nodes.AddNode(node), nodes.RemoveNode(removed_node):
+            return node.id == removed_node
         case (
             orders.AmendAuditPolicy()
+            | nodes.ChangeReplicas()
             | orders.AmendTiming()
             | orders.AmendSchedule()
             | orders.AmendTraining()
@@ -61,7 +64,7 @@ def _check_withdrawn_trust(state: LedgerState, action: orders.Action) -> None:
     elif isinstance(action, orders.ReplaceReplicaKey):
         used_keys = {item.public_key for item in applied if isinstance(item, type(action))}
         used_keys.update(state.manifest.replica_keys)
-        if action.public_key in used_keys.difference(state.replica_keys):
+        if action.public_key in used_keys.difference(state.nodes.replica_keys.values()):
             raise RejectedCommandError(
                 f"key {action.public_key.hex()} was replaced for good; "
                 "`roundledger amend keys` creates a new one"

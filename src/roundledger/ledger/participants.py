@@ -16,6 +16,7 @@ from roundledger.ledger.invites import (
     check_selection,
     list_selected_indexes,
 )
+from roundledger.ledger.nodes import apply_node_order, check_node_order
 from roundledger.ledger.retirement import check_retirement
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
@@ -40,7 +41,6 @@ from roundledger.protocol.orders import (
     ReinstateInvites,
     RemoveData,
     ReplaceBeacon,
-    ReplaceReplicaKey,
     Resume,
     Retire,
     Revoke,
@@ -107,11 +107,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             f"order has sequence_number={order.sequence_number}, "
             f"but order {state.orders[-1].body.sequence_number} is already applied"
         )
-    if isinstance(action := order.action, ReplaceReplicaKey):
-        if action.replica_index >= len(state.replica_keys):
-            raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
-        if action.public_key in state.replica_keys:
-            raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
+    action = order.action
+    check_node_order(state, action)
     if isinstance(action, AmendSchedule) and not state.rules.allows_amendments:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
     if isinstance(action, AmendTiming) and not state.rules.allows_amendments:
@@ -145,6 +142,7 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
 def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
     check_order(state, signed_order)
     state.orders.append(signed_order)
+    apply_node_order(state, signed_order)
     match signed_order.body.action:
         case Revoke(indexes) | Reinstate(indexes) as action:
             _change_revocations(state, indexes, isinstance(action, Revoke))
@@ -195,9 +193,5 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
                 schedule = replace(schedule, first_step=max(schedule.first_step, next_step))
             state.amended_schedules.append(schedule)
             state.schedule_first_rounds.append(first_round)
-        case ReplaceReplicaKey(replica_index, public_key):
-            state.replica_keys[replica_index] = public_key
-            state.key_replacement_indexes.append(state.log_index)
-            state.certificate_link = state.link
         case ReplaceBeacon(commitment):
             audit_hooks.replace_beacon(state, commitment)

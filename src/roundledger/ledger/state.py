@@ -42,6 +42,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
+from roundledger.protocol.node_set import NodeSet, create_node_set
 from roundledger.protocol.orders import Order, RemoveData
 from roundledger.protocol.replies import Position
 from roundledger.protocol.rules import Rules
@@ -119,7 +120,7 @@ class LedgerState(Struct):
     manifest: AnyManifest
     audits: AuditState
     related: RelatedRuns
-    replica_keys: list[PublicKey]
+    nodes: NodeSet
     last_round: int | None
     chain_digest: Digest
     # The latest entry that changed what certificates say about rounds that were already final.
@@ -139,7 +140,7 @@ class LedgerState(Struct):
     amended_policy: PolicyV2 | None = None
     losses: LossHistory = field(default_factory=LossHistory)
     orders: list[Signed[Order]] = field(default_factory=list)
-    # The log index of each of `orders` that replaces a replica's key.
+    # The log index of each of `orders` that changes the replicas' keys.
     key_replacement_indexes: list[LogIndex] = field(default_factory=list)
     # Read them with `list_schedules`. The second list has the first round of each.
     amended_schedules: list[Schedule] = field(default_factory=list)
@@ -313,7 +314,7 @@ def create_state(run: Run) -> LedgerState:
         manifest=manifest,
         audits=create_audit_state(manifest),
         related=create_related_runs(manifest),
-        replica_keys=list(manifest.replica_keys),
+        nodes=create_node_set(manifest),
         last_round=manifest.policy.last_round,
         chain_digest=run.run_id,
         certificate_link=ChainLink(0, run.run_id),

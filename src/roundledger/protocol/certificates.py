@@ -79,7 +79,7 @@ class Finalization(Statement, frozen=True):
 
     @property
     def signed_orders(self) -> tuple[Signed[Order], ...]:
-        """Every replacement of a replica's key, then every withdrawal of this round."""
+        """Every change of the replicas' keys, then every withdrawal of this round."""
         return self.orders.orders if isinstance(self.orders, CertifiedNotices) else self.orders
 
     @property
@@ -146,6 +146,10 @@ class Attestation(Statement, frozen=True):
     # The held-out loss of its round, and the lowest of all final rounds.
     loss: RoundLoss | None
     best_loss: RoundLoss | None
+
+    @property
+    def key_replacements(self) -> tuple[Signed[Order], ...]:
+        return self.finalization.key_replacements
 
 
 class LedgerNotice(NamedStatement, frozen=True, kw_only=True):

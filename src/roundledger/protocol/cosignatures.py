@@ -5,33 +5,22 @@ from collections.abc import Sequence
 from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run, compute_majority
-from roundledger.protocol.orders import Order, ReplaceReplicaKey
-from roundledger.protocol.signatures import PublicKey, Signed, StatementT, verify_signature
-
-
-def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) -> list[PublicKey]:
-    replica_keys = list(run.manifest.replica_keys)
-    sequence_number = 0
-    for signed_order in key_replacements:
-        order = verify_signature(run.run_id, signed_order, run.manifest.owner_key)
-        action = order.action
-        if not isinstance(action, ReplaceReplicaKey) or action.replica_index >= len(replica_keys):
-            raise VerificationError(f"order {order.sequence_number} replaces no replica's key")
-        if order.sequence_number <= sequence_number:
-            raise VerificationError("the certificate's key replacements are out of sequence")
-        sequence_number = order.sequence_number
-        replica_keys[action.replica_index] = action.public_key
-    return replica_keys
+from roundledger.protocol.node_set import KeyChange, verify_node_orders
+from roundledger.protocol.orders import Order
+from roundledger.protocol.signatures import Signed, StatementT, verify_signature
 
 
 def verify_cosignatures(
     run: Run, cosigned: Cosigned[StatementT], key_replacements: Sequence[Signed[Order]]
 ) -> StatementT:
-    replica_keys = _derive_replica_keys(run, key_replacements)
+    replica_keys = verify_node_orders(run, key_replacements).replica_keys
+    # Readers compare the lengths of these lists, so no other order may pad one.
+    if not all(isinstance(order.body.action, KeyChange) for order in key_replacements):
+        raise VerificationError(f"an order of the {cosigned.body.DOMAIN} replaces no replica's key")
     signer_keys = set()
     for cosignature in cosigned.cosignatures:
         index = cosignature.replica_index
-        if index >= len(replica_keys) or replica_keys[index] in signer_keys:
+        if index not in replica_keys or replica_keys[index] in signer_keys:
             raise VerificationError(f"cosigner replica_index={index} is unknown or repeated")
         signed = Signed(cosigned.body, cosignature.signature)
         verify_signature(run.run_id, signed, replica_keys[index])

@@ -7,6 +7,7 @@ from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, 
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
+from roundledger.protocol.nodes import AddNode, ChangeReplicas, RemoveNode
 from roundledger.protocol.probation import InheritProbation
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
@@ -215,6 +216,9 @@ Action = (
     | InheritProbation
     | ContinueInPlace
     | AmendTraining
+    | AddNode
+    | RemoveNode
+    | ChangeReplicas
 )
 
 

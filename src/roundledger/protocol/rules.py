@@ -61,6 +61,8 @@ class Rules:
     amends_training: bool = False
     # The referee can have struck work treated as fake, instead of re-executing it.
     presumes_fakes: bool = False
+    # Orders add and remove replicas and aggregators.
+    changes_nodes: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -98,4 +100,5 @@ REVISION_2 = replace(
     seals_without_removed_hosts=True,
     amends_training=True,
     presumes_fakes=True,
+    changes_nodes=True,
 )

@@ -40,6 +40,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
+from roundledger.protocol.node_set import NodeSet, create_node_set
 from roundledger.protocol.orders import Order, RemoveData
 from roundledger.protocol.replies import Position
 from roundledger.protocol.rules import Rules
@@ -291,7 +292,7 @@ class LedgerState(Struct):
     manifest: AnyManifest
     audits: AuditState
     related: RelatedRuns
-    replica_keys: list[PublicKey]
+    nodes: NodeSet
     last_round: int | None
     chain_digest: Digest
     # The latest entry that changed what certificates say about rounds that were already final.
@@ -483,7 +484,7 @@ def create_state(run: Run) -> LedgerState:
         manifest=manifest,
         audits=create_audit_state(manifest),
         related=create_related_runs(manifest),
-        replica_keys=list(manifest.replica_keys),
+        nodes=create_node_set(manifest),
         last_round=manifest.policy.last_round,
         chain_digest=run.run_id,
         certificate_link=ChainLink(0, run.run_id),

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from roundledger.harness.checker.nodes import check_published_nodes
 from roundledger.harness.checker.orders import RunTerms
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
@@ -59,6 +60,7 @@ class OrderEffectChecker:
                 count = timeline.count_probation(reply.participant_index, log_index)
                 require_fields(Check.OWNER_ORDER, reply, probation_count=count)
             case reads.RunReply():
+                check_published_nodes(terms.nodes, reply)
                 listed_referees = {name: name in reply.node_urls for name in terms.referees}
                 require_equal(Check.OWNER_ORDER, "node_urls", listed_referees, terms.referees)
         if call.endpoint_name == UPLOAD_STRIPE.name:

@@ -6,16 +6,17 @@ from dataclasses import dataclass, field, replace
 
 from msgspec import structs
 
+from roundledger.harness.checker.nodes import NodeTerms, build_initial_nodes, change_nodes
 from roundledger.protocol import orders
 from roundledger.protocol.amendments import Amendments, Training, TrainingAmendment
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.nodes import AddNode, ChangeReplicas, RemoveNode
 from roundledger.protocol.probation import InheritedProbation, InheritProbation
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.schedule import Schedule
-from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import (
     NO_REMOVED_CHUNKS,
     Exclusion,
@@ -28,7 +29,7 @@ from roundledger.protocol.takedowns import (
 class RunTerms:
     audit_policy: AuditPolicy
     last_round: int | None
-    replica_keys: tuple[PublicKey, ...]
+    nodes: NodeTerms
     # The last one is in force.
     beacon_commitments: tuple[Digest, ...]
     round_ms: int
@@ -83,7 +84,7 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
     return RunTerms(
         policy.audit,
         policy.last_round,
-        manifest.replica_keys,
+        build_initial_nodes(manifest),
         commitments,
         policy.round_ms,
         policy.window_ms,
@@ -129,7 +130,7 @@ def apply_order(
     if any(order.sequence_number <= earlier.sequence_number for earlier in terms.applied_orders):
         return None
     terms = replace(terms, applied_orders=(*terms.applied_orders, order))
-    keys, commitments = terms.replica_keys, terms.beacon_commitments
+    commitments = terms.beacon_commitments
     match order.action:
         case orders.Pardon() | orders.Withdraw() if terms.is_retired:
             return None
@@ -181,8 +182,9 @@ def apply_order(
                 first_step = max(schedule.first_step, first_round)
                 schedule = structs.replace(schedule, first_step=first_step)
             return replace(terms, schedules=(*terms.schedules, (first_round, schedule)))
-        case orders.ReplaceReplicaKey(index, key) if index < len(keys) and key not in keys:
-            return replace(terms, replica_keys=(*keys[:index], key, *keys[index + 1 :]))
+        case (orders.ReplaceReplicaKey() | AddNode() | RemoveNode() | ChangeReplicas()) as change:
+            nodes = change_nodes(terms.nodes, change)
+            return replace(terms, nodes=nodes) if nodes else None
         case orders.ReplaceBeacon(commitment) if commitment not in commitments:
             return replace(terms, beacon_commitments=(*commitments, commitment))
     return None

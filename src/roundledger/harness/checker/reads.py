@@ -22,6 +22,7 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.merkle import verify_merkle_proof
+from roundledger.protocol.nodes import ChangeReplicas
 from roundledger.protocol.orders import ReplaceReplicaKey
 from roundledger.verify.certificates import verify_certificate
 
@@ -255,7 +256,11 @@ class ReadChecker:
             advisories=tuple(item for item in advisories if item.slot.round_number <= round_number),
         )
         orders = timeline.states[log_index].terms.applied_orders
-        expected = [order for order in orders if isinstance(order.action, ReplaceReplicaKey)]
+        expected = [
+            order
+            for order in orders
+            if isinstance(order.action, ReplaceReplicaKey | ChangeReplicas)
+        ]
         actual = [signed.body for signed in finalization.key_replacements]
         require_equal(Check.CERTIFICATE, "key_replacements", actual, expected)
 

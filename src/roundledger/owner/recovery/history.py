@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 
 from roundledger.ledger.certification import (
+    list_key_replacements,
     list_voided_contributions,
     list_voiding_convictions,
     list_withdrawals,
@@ -19,7 +20,7 @@ from roundledger.protocol.entries import Enroll, extend_chain
 from roundledger.protocol.errors import ConfigurationError, ForkError
 from roundledger.protocol.history import Advisory, ChainLink
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import ReplaceReplicaKey, Withdraw
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import verify_signature
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.ledger_scan import scan_ledger
@@ -160,7 +161,7 @@ def _check_replica_keys(
     state: LedgerState, ledger: _LedgerCopy, finalization: Finalization, source_name: str
 ) -> None:
     """Whoever holds the keys that the owner has replaced can sign any certificate without them."""
-    count = sum(isinstance(item.body.action, ReplaceReplicaKey) for item in state.orders)
+    count = len(list_key_replacements(state))
     is_in_ledger = finalization.as_of in ledger.links
     if len(finalization.key_replacements) < count and not (
         is_in_ledger and finalization.round_number <= state.final_round

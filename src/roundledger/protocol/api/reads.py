@@ -27,11 +27,11 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
-from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.progress import TrainingProgress
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.protocol.versions import UNNAMED_PROTOCOL_VERSION
 
 
@@ -49,6 +49,10 @@ class RunReply(Reply, frozen=True):
     # The base URL at which clients reach each node, by node name.
     node_urls: dict[str, str]
     protocol_version: Unsigned = UNNAMED_PROTOCOL_VERSION
+    # The owner's orders that have removed nodes, or changed the voting replicas or their keys.
+    node_orders: tuple[Signed[Order], ...] = ()
+    # The aggregators that hold each stripe now. Empty: those of the manifest.
+    stripe_groups: tuple[tuple[Unsigned, ...], ...] = ()
 
 
 class Blocker(Message, frozen=True):

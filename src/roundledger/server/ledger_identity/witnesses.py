@@ -53,14 +53,14 @@ def _has_current_majority(state: LedgerState, cosigned: Cosigned[StatementT]) ->
     """A replaced key may have leaked, so its signature counts for nothing."""
     signatures = {item.replica_index: item.signature for item in cosigned.cosignatures}
     valid_count = 0
-    for index, key in enumerate(state.replica_keys):
+    for index, key in state.nodes.replica_keys.items():
         if index in signatures:
             try:
                 verify_signature(state.run_id, Signed(cosigned.body, signatures[index]), key)
             except VerificationError:
                 continue
             valid_count += 1
-    return valid_count >= compute_majority(len(state.replica_keys))
+    return valid_count >= compute_majority(len(state.nodes.voters))
 
 
 def _is_proved(state: LedgerState, proof: _Contradiction) -> bool:

@@ -27,7 +27,8 @@ async def watch_keys(
             start_ms = get_monotonic_ms()
             continue
         has_beacon = any(item.commitment == state.audits.beacon_commitment for item in beacons)
-        has_key = any(item.public_key == state.replica_keys[context.node_index] for item in keys)
+        public_key = state.nodes.replica_keys.get(context.node_index)
+        has_key = public_key in (None, *(item.public_key for item in keys))
         for subject, is_present, effect in (
             ("beacon chain", has_beacon, "cannot lead"),
             ("signing key", has_key, "cannot cosign"),

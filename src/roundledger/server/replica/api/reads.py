@@ -24,6 +24,7 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
+from roundledger.protocol.nodes import AddNode
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.versions import PROTOCOL_VERSION
 from roundledger.server.node import NodeContext
@@ -64,9 +65,14 @@ class ReadService:
 
     async def get_run(self, request: Read) -> reads.RunReply:
         await self._applier.prepare_read(request)
-        context = self._context
+        context, nodes = self._context, self._state.nodes
+        removed_names = nodes.removed_names
         return reads.RunReply(
-            self._state.position, context.run.signed_manifest, context.node_urls, PROTOCOL_VERSION
+            self._state.position,
+            context.run.signed_manifest,
+            {name: url for name, url in context.node_urls.items() if name not in removed_names},
+            PROTOCOL_VERSION,
+            tuple(order for order in nodes.orders if not isinstance(order.body.action, AddNode)),
         )
 
     async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:
