@@ -1,25 +1,27 @@
 PYTHON ?= python3
-BIN := .venv/bin
-INSTALLED := .venv/.installed
-INTEGRATION_INSTALLED := .venv/.integration-installed
-COMPILED := .venv/.compiled
+VENV ?= .venv
+BIN := $(VENV)/bin
+INSTALLED := $(VENV)/.installed
+INTEGRATION_INSTALLED := $(VENV)/.integration-installed
+# Every environment of this checkout shares the kernels' cache.
+COMPILED := build/.compiled
 KERNEL_PACKAGES := $(addprefix src/roundledger/,training ledger planning)
 PRINT_WORKER_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores() + 1)
 
 .PHONY: install install-integration demo test test-full test-integration lint
 
-install: $(COMPILED)
+install: $(INSTALLED) $(COMPILED)
 
 $(INSTALLED): pyproject.toml requirements.lock
-	$(PYTHON) -m venv .venv
+	$(PYTHON) -m venv $(VENV)
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
 	touch $@
 
 # Numba never removes the cached kernels of earlier versions of the source.
-$(COMPILED): $(INSTALLED) $(shell find $(KERNEL_PACKAGES) -name '*.py')
+$(COMPILED): requirements.lock $(shell find $(KERNEL_PACKAGES) -name '*.py') | $(INSTALLED)
 	find $(KERNEL_PACKAGES) -name '*.nb[ci]' -delete
 	$(BIN)/python -m roundledger.server.warmup
-	touch $@
+	mkdir -p $(@D) && touch $@
 
 demo: install
 	$(BIN)/roundledger demo

@@ -39,13 +39,17 @@ def compile_kernels(codecs: Iterable[CodecSpec] = ALL_CODECS) -> None:
     run_self_test("decoder")
     HashTree(1).hash_content(range(1), b"\0")
     for spec in codecs:
-        settings = {"parameter_count": _PARAMETER_COUNT}
-        recipe = build_recipe(
-            "synthetic", settings, b"", update_codec=spec, delta_codec=spec, norm_cap=MAX_MAGNITUDE
-        )
-        create_codec(spec).generate(b"", _PARAMETER_COUNT, recipe.norm_cap)
-        for update_count in _UPDATE_COUNTS:
-            load_aggregation_kernels(recipe, update_count)
+        compile_codec_kernels(spec)
+
+
+def compile_codec_kernels(spec: CodecSpec) -> None:
+    settings = {"parameter_count": _PARAMETER_COUNT}
+    recipe = build_recipe(
+        "synthetic", settings, b"", update_codec=spec, delta_codec=spec, norm_cap=MAX_MAGNITUDE
+    )
+    create_codec(spec).generate(b"", _PARAMETER_COUNT, recipe.norm_cap)
+    for update_count in _UPDATE_COUNTS:
+        load_aggregation_kernels(recipe, update_count)
 
 
 def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
