@@ -142,6 +142,7 @@ def _assign_buckets(owner: Owner, options: argparse.Namespace) -> None:
         directory = owner.directory.get_node_directory(NodeRole.AGGREGATOR.format_name(index))
         config = directory.read_config()
         aggregator = replace(config.settings.aggregator, mirror=mirror)
+        aggregator = aggregator.sign_mirror(owner.run.run_id, owner.key)
         if archives:
             aggregator = replace(
                 aggregator,

@@ -198,7 +198,9 @@ class Cluster:
         self.recipe = self.keyed_run.run.manifest.recipe
         self.stripe_groups, self.archive = stripe_groups, archive
         self.backup_bucket, self.mirror = backup_bucket, None
-        self.settings = replace(SETTINGS, **settings)
+        self.settings = replace(SETTINGS, **settings).sign_mirror(
+            self.keyed_run.run.run_id, self.keyed_run.owner_key
+        )
         self.network = SimulatedNetwork(self.loop)
         self.attach_replica(ScriptedReplica(self.keyed_run, host_count))
         referee = Service(lambda: self.state.position)

@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from functools import partial
+from itertools import product
 from random import Random
 
 import pytest
@@ -14,10 +16,18 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
-from roundledger.protocol.api.mirror import LOCATE_DELTA, DeltaLookup, MirrorLocation
+from roundledger.protocol.api.mirror import (
+    LOCATE_DELTA,
+    LOCATE_WEIGHTS,
+    DeltaLookup,
+    MirrorLocation,
+)
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.rpc import progress_listener
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.mirror import GET_MIRROR_OBJECT
+from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.rpc import Service, progress_listener
 from roundledger.server.aggregator.mirror import publisher, weights
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.training.aggregation import hash_weights
@@ -318,6 +328,49 @@ async def test_a_node_and_a_client_of_a_run_without_a_mirror_stop_asking():
     assert referee.request_counts == {"get_delta": STRIPE_COUNT}
     reply = await cluster.call(0, LOCATE_DELTA, DeltaLookup(0, 2, hash_object(b"")))
     assert reply.url == cluster.mirror.url and not reply.objects
+
+
+@pytest.mark.parametrize("faulty_count", [1, 3])
+@pytest.mark.parametrize("has_signature", [False, True])
+@run_simulated
+async def test_a_client_sends_nothing_to_a_url_that_the_owner_has_not_signed(
+    faulty_count, has_signature
+):
+    cluster, other_url = await start_cluster(5), "https://other.invalid"
+    requests = []
+
+    async def record_request(request):
+        requests.append(request)
+        raise NotFoundError("HTTP status 404")
+
+    service = Service(lambda: cluster.state.position)
+    service.bind(GET_MIRROR_OBJECT, record_request)
+    cluster.network.attach(other_url, service)
+
+    async def name_other_url(handler, request):
+        location = await handler(request)
+        signature = location.url_signature if has_signature else None
+        return replace(location, url=other_url, url_signature=signature)
+
+    for index, endpoint in product(range(faulty_count), (LOCATE_DELTA, LOCATE_WEIGHTS)):
+        service = cluster.nodes[index].service
+        service.bind(endpoint, partial(name_other_url, service.bindings[endpoint.name].handler))
+    for affinity in cluster.indexes:
+        client = Client(cluster)
+        client.downloader.session.set_affinity(affinity)
+        await client.load_commit()
+        assert not requests
+        assert bool(client.direct_bytes) == (faulty_count == 3)
+
+
+@run_simulated
+async def test_an_aggregator_refuses_a_url_that_the_owner_has_not_signed():
+    cluster = await start_cluster()
+    signed = cluster.settings.mirror
+    for mirror in MIRROR_SETTINGS, replace(signed, public_url="https://other.invalid"):
+        cluster.settings = replace(cluster.settings, mirror=mirror)
+        with pytest.raises(ConfigurationError, match="amend mirror-url"):
+            cluster.start_node(0)
 
 
 @run_simulated

@@ -85,6 +85,7 @@ class RecordedCluster(SimulatedCluster):
             is_run_complete=True,
             export_directory=EXPORT_DIRECTORY,
             retention_rounds=self.aggregator_settings.retention_rounds,
+            archive_sums=bool(self.aggregator_settings.archive_sums),
         )
 
     def _create_transport(self, name):

@@ -94,6 +94,22 @@ def test_round_that_is_held_in_time_keeps_its_updates(is_held_in_time, is_varyin
         checker.check_not_found(GET_UPDATES.name, request, script.state.log_index)
 
 
+@pytest.mark.parametrize("archive_sums", [False, True])
+def test_round_that_a_rollback_summed_again_may_be_pruned_only_with_archive_sums(archive_sums):
+    script = AuditScript(3, 3)
+    script.run_rounds(fakes=[0])
+    script.reexecute_header(script.get_header(1, 0))
+    script.close_round()
+    commit = script.state.head_commit
+    script.run_rounds(hosts=[1, 2])
+    script.settle_rounds()
+    assert script.state.final_round == 2 and script.state.rollbacks[0].abandoned
+    checker = DownloadChecker(build_timeline(script), 1, archive_sums=archive_sums)
+    request = UpdatesRead(0, 1, commit.results[0].aggregate)
+    with nullcontext() if archive_sums else pytest.raises(ViolationError, match="not_found"):
+        checker.check_not_found(GET_UPDATES.name, request, script.state.log_index)
+
+
 def test_only_the_commit_that_a_seal_index_names_must_be_served():
     script = AuditScript(2, 2)
     script.run_rounds()

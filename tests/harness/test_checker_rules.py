@@ -253,7 +253,7 @@ def test_advisory_settles_a_challenge_after_the_executors_pardon():
     open_index = script.state.log_index
     script.reexecute_header(header)
     script.apply_order(Pardon((0,)))
-    summary = SimpleNamespace(participants=(), faults=(), retention_rounds=None)
+    summary = SimpleNamespace(participants=(), faults=(), retention_rounds=None, archive_sums=False)
     checker = CallChecker(build_timeline(script), summary, ViolationLog())
     checker._check_challenge(second.challenge.body, script.state.log_index)
     with pytest.raises(ViolationError, match="not logged"):

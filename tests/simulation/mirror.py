@@ -31,6 +31,7 @@ class SimulatedMirror(SimulatedArchive):
         # By key. None is a cached 404.
         self.cached_objects = {}
         self.cdn_faults = []
+        self.falsified_digests = set()
         # By kind of object.
         self.served_counts = Counter()
         service = Service(lambda: Position(0, 0))
@@ -59,7 +60,9 @@ class SimulatedMirror(SimulatedArchive):
             raise UnavailableError("HTTP status 403")
         if data is None or "not_found" in faults:
             raise NotFoundError("HTTP status 404")
-        data = data[::-1] if "wrong_bytes" in faults else data
+        if "wrong_bytes" in faults:
+            data = data[::-1]
+            self.falsified_digests.add(hash_object(data))
         data = data[:-1] if "short_bytes" in faults else data
         self.served_counts[request.object_name.split("-")[3]] += 1
         return ByteRange(memoryview(data)[request.offset :][: request.max_bytes], len(data))
@@ -68,6 +71,9 @@ class SimulatedMirror(SimulatedArchive):
 def attach_mirror(simulation):
     """The replicas then attach no delta, as for a large model."""
     if simulation.aggregator_settings.mirror:
+        simulation.aggregator_settings = simulation.aggregator_settings.sign_mirror(
+            simulation.run.run_id, simulation.keyed_run.owner_key
+        )
         simulation.mirror = SimulatedMirror(simulation.network, simulation.run.run_id)
         limit = "server.replica.api.attached_deltas:MAX_ATTACHED_PARAMETER_COUNT"
         run_scenario = simulation.run_scenario

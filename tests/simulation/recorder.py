@@ -81,11 +81,9 @@ def check_recorded_calls(simulation):
             unreliable_assignments.setdefault(key, reply.position.log_index)
         if isinstance(reply, Duties):
             unreliable_audits.update((call.client_name, task.header) for task in reply.audits)
-        # The history checker expects every update to be kept.
-        is_deleted = call.error and simulation.monitor.retention.may_lack_object(
-            call.decode_request()
-        )
-        is_omitted = is_unreliable or is_deleted or is_refusal_of_damaged_header(call)
+        mirror = simulation.mirror
+        is_falsified = mirror and call.bulk and call.bulk.digest in mirror.falsified_digests
+        is_omitted = is_unreliable or is_falsified or is_refusal_of_damaged_header(call)
         calls.append(replace(call, reply=None, error=None) if is_omitted else call)
 
     def check_honest_request(checker, upload, check=UploadChecker.check_honest_request):
@@ -145,4 +143,6 @@ def _build_summary(simulation):
         faults=(FaultRecord(FaultKind.FULL_DISK, tuple(lossy_names), 0, None),),
         is_run_complete=True,
         export_directory=None,
+        retention_rounds=simulation.aggregator_settings.retention_rounds,
+        archive_sums=bool(simulation.aggregator_settings.archive_sums),
     )

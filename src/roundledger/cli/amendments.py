@@ -203,3 +203,22 @@ def reissue_certificate(
     if share_referee_addresses(owner.directory, node):
         message = f"Every node.toml now names {node}. {_COPY_STEP}, and restart one by one."
     print_report({"node": node}, message, as_json=as_json)
+
+
+@app.command("mirror-url")
+def print_mirror_signature(
+    directory: RunDirectoryArgument,
+    url: Annotated[str, typer.Argument(help="The mirror's public_url.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Sign the URL from which clients download deltas and weights."""
+    from roundledger.owner.signing import Owner
+    from roundledger.server.aggregator.settings import sign_mirror_url
+
+    owner = Owner(directory)
+    signature = sign_mirror_url(url, owner.run.run_id, owner.key)
+    message = (
+        "Add this to [settings.aggregator.mirror] of every aggregator, and restart them one by "
+        f'one:\npublic_url_signature = "{signature}"'
+    )
+    print_report({"public_url_signature": signature}, message, as_json=as_json)

@@ -1,7 +1,7 @@
 """Reads deltas and compact weights from the run's mirror, and decides when to bypass it.
 
-The mirror is not trusted. An aggregator names each object and its digest, so a client asks only for
-what exists, and no CDN learns a 404. See journal/mirror.md.
+The mirror is not trusted. The owner signs its URL, and an aggregator names each object and its
+digest, so a client asks only for what exists, and no CDN learns a 404. See journal/mirror.md.
 """
 
 import asyncio
@@ -26,10 +26,10 @@ from roundledger.protocol.api.mirror import (
 from roundledger.protocol.api.stripes import WholeObjectRange
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.mirror import GET_MIRROR_OBJECT, MirrorRead
+from roundledger.protocol.manifest import Manifest, compute_run_id
+from roundledger.protocol.mirror import GET_MIRROR_OBJECT, MirrorRead, verify_mirror_url
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.protocol.rpc import progress_listener
+from roundledger.protocol.rpc import Endpoint, progress_listener
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +55,7 @@ class MirrorClient:
         self.permits = asyncio.Semaphore(MAX_PARALLEL_OBJECTS)
         # Whether an aggregator has named a mirror in its latest answer.
         self.is_known = False
+        self._verified_urls: set[str] = set()
         self._bypass_end_ms = -math.inf
         self._bypass_ms = MIN_BYPASS_MS
         self._bypass_started = asyncio.Event()
@@ -77,10 +78,12 @@ class MirrorClient:
         brief_session = copy.copy(session)
         brief_session.retry_timeout_ms, brief_session.on_retry = LOOKUP_TIMEOUT_MS, None
         try:
-            if isinstance(lookup, DeltaLookup):
-                location = await brief_session.call(names, LOCATE_DELTA, lookup)
-            else:
-                location = await brief_session.call(names, LOCATE_WEIGHTS, lookup)
+            endpoint: Endpoint[Any, MirrorLocation] = (
+                LOCATE_DELTA if isinstance(lookup, DeltaLookup) else LOCATE_WEIGHTS
+            )
+            location = await brief_session.call(
+                names, endpoint, lookup, verify_reply=self._verify_url
+            )
         except UnavailableError:
             self._start_bypass(MIN_BYPASS_MS)
             return None
@@ -152,6 +155,12 @@ class MirrorClient:
         else:
             ms_per_byte = (now_ms - start_ms) / byte_count
             self._expected_ms_per_byte = max(self._expected_ms_per_byte, ms_per_byte)
+
+    def _verify_url(self, location: MirrorLocation) -> None:
+        if (url := location.url) is not None and url not in self._verified_urls:
+            run_id, owner_key = compute_run_id(self._manifest), self._manifest.owner_key
+            verify_mirror_url(run_id, owner_key, url, location.url_signature)
+            self._verified_urls.add(url)
 
     async def _wait_for_probe(self, start_ms: int, byte_count: int) -> bool:
         """Return False instead once the mirror is bypassed."""

@@ -144,6 +144,7 @@ class UnsignedRun:
         write_inheritance(staged, run, self._owner_key, participants, actions)
 
     def _write_nodes(self, staged: RunDirectory, run: Run, text: bytes) -> None:
+        aggregator = self._settings.nodes.aggregator.sign_mirror(run.run_id, self._owner_key)
         for node in self.placement.nodes:
             node_directory = staged.get_node_directory(node.name)
             config = NodeConfig(
@@ -152,7 +153,7 @@ class UnsignedRun:
                 index=node.index,
                 addresses=self.placement.build_addresses(node),
                 tls=TlsSettings(enabled=self.placement.uses_tls),
-                settings=self._settings.nodes,
+                settings=replace(self._settings.nodes, aggregator=aggregator),
             )
             node_directory.write_config(config)
             write_manifest(node_directory.path, run)

@@ -5,6 +5,7 @@ from typing import Any
 from roundledger.harness.checker.downloads import DownloadChecker
 from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
+from roundledger.harness.checker.mirror import MirrorChecker
 from roundledger.harness.checker.order_effects import OrderEffectChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.rebuilds import RebuildChecker
@@ -49,7 +50,10 @@ class CallChecker:
         self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
         self._reads = ReadChecker(timeline)
         self._duties = DutyChecker(timeline)
-        self._downloads = DownloadChecker(timeline, summary.retention_rounds)
+        self._downloads = DownloadChecker(
+            timeline, summary.retention_rounds, archive_sums=summary.archive_sums
+        )
+        self._mirror = MirrorChecker(timeline)
         self._uploads = UploadChecker(timeline, summary.faults)
         self._orders = OrderEffectChecker(timeline)
         self._rebuilds = RebuildChecker(timeline)
@@ -66,6 +70,7 @@ class CallChecker:
             self._orders.observe_chunk(call, request)
         try:
             self._rebuilds.check_call(call, request)
+            self._mirror.check_call(call, request, reply)
             if isinstance(reply, ByteRange) and call.bulk:
                 self._downloads.check_range(call.endpoint_name, request, reply, call.bulk)
             if position:

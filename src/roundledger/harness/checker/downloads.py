@@ -34,8 +34,11 @@ _RESULT_FIELDS = {
 
 
 class DownloadChecker:
-    def __init__(self, timeline: Timeline, retention_rounds: int | None) -> None:
+    def __init__(
+        self, timeline: Timeline, retention_rounds: int | None, *, archive_sums: bool = False
+    ) -> None:
         self._timeline = timeline
+        self._archive_sums = archive_sums
         self._retention_rounds = retention_rounds
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
@@ -79,7 +82,20 @@ class DownloadChecker:
             self._retention_rounds is not None
             and attempt.round_number <= final_round - self._retention_rounds
             and all(item.is_reexecuted for item in attempt.slots.values())
-            and not any(item.commit for item in timeline.attempts[attempt.round_number][:-1])
+            and not any(
+                self._needs_final_updates(item, attempt)
+                for item in timeline.attempts[attempt.round_number][:-1]
+            )
+        )
+
+    def _needs_final_updates(self, abandoned: RoundAttempt, final: RoundAttempt) -> bool:
+        """With `archive_sums`, replay derives a commit from the sum if it had all its updates."""
+        if not (abandoned.commit and self._archive_sums):
+            return abandoned.commit is not None
+        is_subset = all(abandoned.slots.get(host) is item for host, item in final.slots.items())
+        return not is_subset and any(
+            abandoned.commit.commit_index < later.open_index < abandoned.abandon_index
+            for later in self._timeline.list_final_attempts()[final.round_number :]
         )
 
     def _check_updates(self, request: UpdatesRead, total_bytes: int) -> None:

@@ -18,6 +18,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import SignedManifest
+from roundledger.protocol.mirror import GET_MIRROR_OBJECT
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.versions import check_encoded_version
 
@@ -26,7 +27,7 @@ LEDGER_FILE = "ledger.bin"
 CALLS_DIRECTORY = "calls"
 _LENGTH_BYTES = 4
 
-ENDPOINTS = {endpoint.name: endpoint for endpoint in list_public_endpoints()}
+ENDPOINTS = {endpoint.name: endpoint for endpoint in (*list_public_endpoints(), GET_MIRROR_OBJECT)}
 
 T = TypeVar("T")
 
@@ -105,8 +106,9 @@ class Summary(Struct, frozen=True):
     is_run_complete: bool
     # Relative to the history. None if no round became final.
     export_directory: str | None
-    # The aggregators' setting.
+    # The aggregators' settings.
     retention_rounds: int | None = None
+    archive_sums: bool = False
 
 
 def append_record(file: BinaryIO, value: object) -> None:

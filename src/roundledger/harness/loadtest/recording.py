@@ -21,7 +21,6 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from roundledger.protocol.mirror import GET_MIRROR_OBJECT
 from roundledger.protocol.replies import ErrorReply, Position, RequestError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 
@@ -68,8 +67,6 @@ class RecordingTransport:
         *,
         timeout_ms: int,
     ) -> ReplyT:
-        if endpoint.name == GET_MIRROR_OBJECT.name:  # A mirror promises nothing.
-            return await self._inner.call(node_name, endpoint, request, timeout_ms=timeout_ms)
         start_seconds = time.monotonic()
         encoded_reply = reply_bulk = error_reply = None
         try:

@@ -186,6 +186,7 @@ class _LoadTest:
             is_run_complete=observer.state.is_run_complete,
             export_directory=EXPORT_DIRECTORY if observer.final_rounds else None,
             retention_rounds=self._plan.scenario.run.nodes.aggregator.retention_rounds,
+            archive_sums=bool(self._plan.scenario.run.nodes.aggregator.archive_sums),
         )
         write_records(self._history / history.SUMMARY_FILE, [summary])
         fault_indexes = range(len(self._plan.scenario.faults))

@@ -8,6 +8,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField, RoundField
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import Signature
 
 
 class MirrorObject(Message, frozen=True):
@@ -26,6 +27,8 @@ class MirrorLocation(Message, frozen=True):
     round_number: Unsigned = 0
     # Of weights: each object but the last holds this many in compact form.
     part_parameter_count: Unsigned = 0
+    # The owner's, of `MirrorUrl`. A client sends no request to a URL without it.
+    url_signature: Signature | None = None
 
 
 class DeltaLookup(Message, frozen=True):

@@ -3,10 +3,14 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from roundledger.network.tls import normalize_url
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, Positive, Unsigned
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.mirror import MirrorUrl
+from roundledger.protocol.signatures import SigningKey
 
 
 class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -34,6 +38,18 @@ class MirrorSettings(ArchiveSettings, frozen=True, forbid_unknown_fields=True, k
     public_url: Annotated[str, Meta(min_length=1)]
     # A file that holds the secret access key, relative to the directory of node.toml.
     secret_key_file: str = "keys/mirror.secret"
+    # The owner's signature of `public_url`, from `init` or `roundledger amend mirror-url`.
+    public_url_signature: Annotated[str, Meta(pattern=r"^([0-9a-fA-F]{128})?\Z")] = ""
+
+
+def format_mirror_url(public_url: str, run_id: Digest) -> str:
+    return f"{normalize_url(public_url)}/{run_id.hex()}"
+
+
+def sign_mirror_url(public_url: str, run_id: Digest, owner_key: SigningKey) -> str:
+    """Return the value of `public_url_signature`."""
+    statement = MirrorUrl(url=format_mirror_url(public_url, run_id))
+    return owner_key.sign(run_id, statement).signature.hex()
 
 
 def _identify_bucket(settings: ArchiveSettings) -> tuple[str, str]:
@@ -103,6 +119,12 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("backup_archive needs an archive, and keep_backups = true")
         if _identify_bucket(self.archive) == _identify_bucket(second):
             raise ValueError(f"backup_archive and archive are the same bucket, {second.bucket!r}")
+
+    def sign_mirror(self, run_id: Digest, owner_key: SigningKey) -> "AggregatorSettings":
+        if self.mirror is None:
+            return self
+        signature = sign_mirror_url(self.mirror.public_url, run_id, owner_key)
+        return replace(self, mirror=replace(self.mirror, public_url_signature=signature))
 
     def list_archives(self) -> list[ArchiveSettings]:
         return [item for item in (self.archive, self.backup_archive, self.mirror) if item]

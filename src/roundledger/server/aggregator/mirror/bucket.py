@@ -8,7 +8,6 @@ import re
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
-from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.store.archive import ArchiveClient, map_objects
 from roundledger.server.aggregator.stripe import Stripe
@@ -36,13 +35,13 @@ class MirrorBucket:
     def __init__(
         self,
         client: ArchiveClient,
-        public_url: str,
+        url: str,
         run_id: Digest,
         stripe: Stripe,
         writer_index: int,
     ) -> None:
         self.client = client
-        self.url = f"{normalize_url(public_url)}/{run_id.hex()}"
+        self.url = url
         self._key_prefix = f"{run_id.hex()}/"
         self._name_prefix = f"{stripe.directory}-"
         # Each aggregator writes names of its own, because some stores limit the writes per key.

@@ -29,13 +29,13 @@ MAX_LISTING_INTERVAL_MS = 3_600_000
 
 class MirrorPublisher:
     def __init__(
-        self, member: GroupMember, shared: SharedComponents, client: ArchiveClient, public_url: str
+        self, member: GroupMember, shared: SharedComponents, client: ArchiveClient, url: str
     ) -> None:
         context, store = shared.context, member.store
         self._member = member
         self._problems = context.problems
         self._bucket = bucket = MirrorBucket(
-            client, public_url, context.run.run_id, member.stripe, context.node_index
+            client, url, context.run.run_id, member.stripe, context.node_index
         )
         self.deltas = DeltaPublisher(
             store, member.deriver, bucket, context.problems, len(member.peers.member_names)

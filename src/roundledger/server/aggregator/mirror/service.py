@@ -2,13 +2,31 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.mirror import DeltaLookup, MirrorLocation, WeightsLookup
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.mirror import verify_mirror_url
 from roundledger.protocol.rpc import NodeRole, caller_node_name
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.mirror.publisher import MirrorPublisher
-from roundledger.server.aggregator.settings import MirrorSettings
+from roundledger.server.aggregator.settings import MirrorSettings, format_mirror_url
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
+
+
+def _read_signed_url(settings: MirrorSettings, run: Run) -> tuple[str, bytes]:
+    url = format_mirror_url(settings.public_url, run.run_id)
+    signature = bytes.fromhex(settings.public_url_signature)
+    try:
+        verify_mirror_url(run.run_id, run.manifest.owner_key, url, signature)
+    except VerificationError as error:
+        raise ConfigurationError(
+            f"the owner has not signed mirror.public_url={settings.public_url!r} for this run; "
+            "set the public_url_signature that `roundledger amend mirror-url` prints"
+        ) from error
+    return url, signature
 
 
 class MirrorService:
@@ -22,10 +40,12 @@ class MirrorService:
         self.client = None
         # By stripe index.
         self._publishers: dict[int, MirrorPublisher] = {}
+        self._url_signature: bytes | None = None
         if bucket and settings:
+            url, self._url_signature = _read_signed_url(settings, shared.context.run)
             self.client = client = ArchiveClient(shared.context, bucket, "mirror")
             self._publishers = {
-                index: MirrorPublisher(member, shared, client, settings.public_url)
+                index: MirrorPublisher(member, shared, client, url)
                 for index, member in members.items()
             }
 
@@ -33,16 +53,21 @@ class MirrorService:
         await run_concurrently(publisher.run() for publisher in self._publishers.values())
 
     async def locate_delta(self, member: GroupMember, request: DeltaLookup) -> MirrorLocation:
-        publisher = self._find_publisher(member)
-        return await publisher.deltas.locate_delta(request) if publisher else MirrorLocation()
+        if publisher := self._find_publisher(member):
+            return self._add_signature(await publisher.deltas.locate_delta(request))
+        return MirrorLocation()
 
     async def locate_weights(self, member: GroupMember, request: WeightsLookup) -> MirrorLocation:
-        publisher = self._find_publisher(member)
-        return publisher.weights.locate_weights(request) if publisher else MirrorLocation()
+        if publisher := self._find_publisher(member):
+            return self._add_signature(publisher.weights.locate_weights(request))
+        return MirrorLocation()
 
     def record_download(self, member: GroupMember, round_number: int, byte_count: int) -> None:
         if publisher := self._find_publisher(member):
             publisher.deltas.record_download(round_number, byte_count)
+
+    def _add_signature(self, location: MirrorLocation) -> MirrorLocation:
+        return replace(location, url_signature=self._url_signature)
 
     def _find_publisher(self, member: GroupMember) -> MirrorPublisher | None:
         """A node, such as a referee, has no mirror: its transport reaches only other nodes."""
