@@ -8,3 +8,23 @@ because its nodes share one page cache, one loopback interface and idle cores.
 
 So: on three separate two-core machines with the load of three servers of that run, which functions use the time, and how much of it
 belongs to the machines' network and not to the nodes?
+
+## Method
+
+Commit a026b91f, `benchmarks.real_size --parameters 150000000 --stripes 2 --round-seconds 90 --mixed-fleet`, with an archive and a mirror.
+Each server has one aggregator and one replica. `perf record -a -e cpu-clock` sampled one of them for two rounds, while sums were being archived.
+
+## Answer
+
+**Most of the kernel time is not the nodes'.** The machine was busy for 55 core-seconds per round. Its nodes used 36, a fifth of that in the
+kernel. The tunnel that connects these virtual machines used 9.4, and their other services and the benchmark's sampler most of the rest.
+Page faults, the first guess, are negligible: about 1,300 per second.
+
+| Core-seconds per round | Interpreter | Kernel | Compiled kernels | Hashes and ciphers | Other | Total |
+|---|---|---|---|---|---|---|
+| Aggregator, event loop | 4.3 | 1.9 | 0 | 0.8 | 1.3 | 8.3 |
+| Aggregator, threads | 2.0 | 3.0 | 3.7 | 2.9 | 1.1 | 12.7 |
+| Replica | 9.8 | 2.5 | 0 | 0.8 | 2.0 | 15.1 |
+
+The arithmetic, hashes and ciphers that the job needs are a third of an aggregator's time. The interpreter and thread switches are the gap: an aggregator's event loop
+was switched out 390 times a second, and its threads about 700 times.
