@@ -32,11 +32,14 @@ class DecisionReader:
         if isinstance(command, entries.Accept):
             found = filter(None, (state.find_contribution(item.body) for item in command.headers))
             self._contributions.update((item.contribution_id, item) for item in found)
+        opened = isinstance(command, entries.OpenRound) and state.rounds.get(command.round_number)
+        upper_level = opened.upper_level if opened else None
         return outcome, Decision(
             is_rejected=outcome.rejection is not None,
             offenders=frozenset(state.convictions.keys() - earlier_offenders),
             counted_passes=frozenset(self._count_passes(command) - earlier_passes),
             answered_passes=frozenset(self._count_answers(passes) - earlier_answers),
+            upper_hosts=frozenset(upper_level.host_indexes if upper_level else ()),
         )
 
     def _count_answers(self, passes: Iterable[Signed[AuditPass]]) -> Counter[tuple[int, int]]:

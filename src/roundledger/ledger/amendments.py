@@ -4,9 +4,9 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.amendments import (
     LOCAL_STEPS,
     MAX_TRAINING_AMENDMENTS,
+    Training,
     TrainingAmendment,
     hash_pass_inputs,
-    select_training,
 )
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -33,7 +33,31 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
         raise RejectedCommandError(f"a run can amend its training {MAX_TRAINING_AMENDMENTS} times")
 
 
+def select_header_training(state: LedgerState, signed_header: SignedHeader) -> Training:
+    """Return the training of a header's slot, at the level that its signature names."""
+    if not state.training_amendments:
+        return ()
+    round_number = signed_header.body.slot.round_number
+    return state.amendments.select_named(round_number, signed_header.exclusions_digest).training
+
+
+def names_slot_level(state: LedgerState, signed_header: SignedHeader) -> bool:
+    """Return False if a non-final round has another level for the slot than the header names."""
+    slot = signed_header.body.slot
+    round_ = state.rounds.get(slot.round_number)
+    if not (round_ and (level := round_.upper_level)):
+        return True
+    is_upper = signed_header.exclusions_digest == level.named_digest
+    return is_upper == (slot.host_index in level.host_indexes)
+
+
+def check_header_level(state: LedgerState, signed_header: SignedHeader) -> None:
+    """An executor could sign its true result again at the other level, to disprove its passes."""
+    if not names_slot_level(state, signed_header):
+        raise RejectedCommandError("the header names another level than its slot has")
+
+
 def compute_pass_suffix(state: LedgerState, signed_header: SignedHeader) -> Digest | None:
     """Return what the signature of a pass must name. This is no rule of the transition."""
-    training = select_training(state.training_amendments, signed_header.body.slot.round_number)
+    training = select_header_training(state, signed_header)
     return hash_pass_inputs(signed_header.exclusions_digest, training)

@@ -37,12 +37,24 @@ class Base(Struct):
     is_tainted: bool = False
 
 
+class UpperLevel(Struct, frozen=True):
+    """The upper slots of a round. Its first opening fixes them, and no rollback changes them."""
+
+    step_factor: int
+    # A set in ascending order. It is empty while the auditors lack the capacity.
+    host_indexes: dict[ParticipantIndex, None]
+    # What the signature of their headers names.
+    named_digest: Digest
+
+
 class Round(Struct):
     """A round that has opened and is not final. It outlives rollbacks."""
 
     round_number: RoundNumber
     audits: RoundAudits
     base: Base
+    # None if the round has one level.
+    upper_level: UpperLevel | None = None
     # Only `lifecycle.advance_phase` changes it.
     phase: Phase = Phase.ABANDONED
     open_index: LogIndex = LogIndex(0)
@@ -96,6 +108,15 @@ class Round(Struct):
     @property
     def contribution_count(self) -> int:
         return len(self.filled_slots)
+
+    def get_work_factor(self, host_index: ParticipantIndex) -> int:
+        """Return the cost of the host's slot, in slots of the lower level."""
+        level = self.upper_level
+        return level.step_factor if level and host_index in level.host_indexes else 1
+
+    def count_work(self) -> int:
+        """Return the cost of the filled slots, in slots of the lower level."""
+        return int(self.table.contributions["work_factor"][self.list_rows()].sum())
 
     def has_contribution(self, host_index: ParticipantIndex) -> bool:
         return host_index in self.filled_slots

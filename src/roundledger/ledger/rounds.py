@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from operator import attrgetter
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.amendments import names_slot_level
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.finalization import list_final_contributions, record_finalization
 from roundledger.ledger.bases import build_head_base, find_abandoned_base, list_retained_commits
@@ -16,6 +17,7 @@ from roundledger.ledger.conditions import (
     find_seal_blocker,
     reject_if_blocked,
 )
+from roundledger.ledger.levels import build_upper_level
 from roundledger.ledger.lifecycle import RoundEvent, advance_phase
 from roundledger.ledger.state import (
     LedgerState,
@@ -53,8 +55,9 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     state.last_deadline_ms = round_ms + (state.last_deadline_ms if keeps_cadence else state.time_ms)
 
     if round_number not in state.rounds:
+        upper_level = build_upper_level(state, round_number)
         audits = audit_hooks.create_round_audits(state, round_number)
-        state.rounds[round_number] = Round(round_number, audits, base)
+        state.rounds[round_number] = Round(round_number, audits, base, upper_level)
     round_ = state.rounds[round_number]
     advance_phase(round_, RoundEvent.OPEN)
     if round_.base_digest != base.digest:
@@ -75,7 +78,12 @@ def _add_rows(state: LedgerState, signed_headers: Sequence[SignedHeader]) -> Non
     added["host"] = table.find_participants(map(attrgetter("slot.host_index"), headers))
     added["executor"] = table.find_participants(map(attrgetter("executor_index"), headers))
     added["header_digest"] = join_digests(hash_header(state.run_id, item) for item in headers)
-    added["location"] = Location.SLOT.value
+    added["location"], added["work_factor"] = Location.SLOT.value, 1
+    if any(round_.upper_level for round_ in state.open_rounds):
+        added["work_factor"] = [
+            state.rounds[item.slot.round_number].get_work_factor(item.slot.host_index)
+            for item in headers
+        ]
 
 
 def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
@@ -84,7 +92,7 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
     for signed_header in admissible:
         header = signed_header.body
         round_, host_index = state.rounds[header.slot.round_number], header.slot.host_index
-        if host_index in round_.filled_slots:
+        if host_index in round_.filled_slots or not names_slot_level(state, signed_header):
             continue
         round_.filled_slots[host_index] = state.next_contribution_id
         state.next_contribution_id += 1  # type: ignore[assignment]

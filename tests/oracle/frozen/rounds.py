@@ -26,6 +26,7 @@ from tests.oracle.frozen.conditions import (
     find_seal_blocker,
     reject_if_blocked,
 )
+from tests.oracle.frozen.levels import build_upper_level, names_slot_level
 from tests.oracle.frozen.lifecycle import RoundEvent, advance_phase
 from tests.oracle.frozen.state import (
     Contribution,
@@ -51,8 +52,9 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     state.last_deadline_ms = round_ms + (state.last_deadline_ms if keeps_cadence else state.time_ms)
 
     if round_number not in state.rounds:
+        upper_level = build_upper_level(state, round_number)
         audits = audit_hooks.create_round_audits(state, round_number)
-        state.rounds[round_number] = Round(round_number, audits, base)
+        state.rounds[round_number] = Round(round_number, audits, base, upper_level=upper_level)
     round_ = state.rounds[round_number]
     advance_phase(round_, RoundEvent.OPEN)
     if round_.base_digest != base.digest:
@@ -69,6 +71,8 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
     for signed_header in headers:
         header = signed_header.body
         if judge_header(state, header) is not Admission.ADMISSIBLE:
+            continue
+        if not names_slot_level(state, signed_header):
             continue
         round_, host_index = state.rounds[header.slot.round_number], header.slot.host_index
         contribution = Contribution(state.next_contribution_id, signed_header, state.log_index)

@@ -84,6 +84,9 @@ class DutyChecker:
     def _check_open_slots(self, participant_index: int, duties: Duties, log_index: int) -> None:
         timeline, host_indexes = self._timeline, duties.open_slots
         attempt = self._find_assigned_attempt(duties.assignment, log_index)
+        upper_slots = tuple(i for i in host_indexes if attempt and i in attempt.upper_hosts)
+        listed_slots = duties.levels.upper_slots if duties.levels else ()
+        require_equal(Check.SINGLE_STATE, "upper_slots", listed_slots, upper_slots)
         if not host_indexes and any(
             timeline.can_fill_slot(item, participant_index, participant_index, log_index)
             for item in timeline.states[log_index].open_attempts

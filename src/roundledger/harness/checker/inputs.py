@@ -19,6 +19,8 @@ class Decision(NamedTuple):
     counted_passes: frozenset[tuple[int, int]] = frozenset()
     # The same of each pass that answers an assignment, whether or not it counts.
     answered_passes: frozenset[tuple[int, int]] = frozenset()
+    # The hosts with an upper slot in the round that it opens.
+    upper_hosts: frozenset[int] = frozenset()
 
 
 class GroundTruth(NamedTuple):

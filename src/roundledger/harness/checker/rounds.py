@@ -88,6 +88,8 @@ class RoundAttempt:
     # The commit to which its own commit applies.
     parent: "RoundAttempt | None" = None
     deadline_ms: int = 0
+    # The hosts whose slots have the upper work level. The round's first opening fixes them.
+    upper_hosts: frozenset[int] = frozenset()
     # The log index of the beacon value that drew the round's latest sample.
     draw_index: int = 0
     # The hosts of the round's first seal, if an earlier attempt was sealed.

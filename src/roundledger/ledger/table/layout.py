@@ -146,6 +146,8 @@ CONTRIBUTION = _define_record(
     header_stop="i4",
     # The log index at which a conviction or a variation took it out of its slot, or 0.
     strike_index="i8",
+    # Its cost, in slots of the lower work level.
+    work_factor="i1",
     location="i1",
     finding="i1",
     is_disputed="?",

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from roundledger.protocol.api.common import Reply
+from roundledger.protocol.api.levels import LevelDuties
 from roundledger.protocol.audits import AuditPass, AuditReason, Challenge
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -107,6 +108,8 @@ class Duties(Reply, frozen=True):
     move_timeout_ms: Unsigned | None = None
     # While it is pending, the convicted participant should keep polling.
     probation: ProbationStatus = ProbationStatus.AVAILABLE
+    # Set if the run has two work levels.
+    levels: LevelDuties | None = None
 
 
 class PresentedPass(Message, frozen=True):
