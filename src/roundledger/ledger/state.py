@@ -40,6 +40,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
+from roundledger.protocol.levels import LevelReport
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.node_set import NodeSet, create_node_set
@@ -147,6 +148,8 @@ class LedgerState(Struct):
     schedule_first_rounds: list[int] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
     training_amendments: Training = ()
+    # By participant index: its latest one.
+    level_reports: dict[ParticipantIndex, LevelReport] = field(default_factory=dict)
     removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)

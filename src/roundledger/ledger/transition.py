@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
+from roundledger.ledger.levels import record_level_report
 from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.presumptions import presume_fakes
@@ -21,6 +22,7 @@ from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
+from roundledger.protocol.levels import RecordLevel
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
         case entries.RecordReport() | entries.RecordClosing():
             apply_related_command(state, command)
 
+        case RecordLevel(report):
+            record_level_report(state, report.body)
         case entries.OpenRound(round_number):
             rounds.open_round(state, round_number)
         case entries.Accept(headers):

@@ -14,6 +14,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
+from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.orders import Order
 from roundledger.protocol.probation import StartProbation
 from roundledger.protocol.related_runs import VerdictReport
@@ -245,6 +246,7 @@ Command = (
     | RecordReport
     | RecordClosing
     | PresumeFakes
+    | RecordLevel
 )
 
 

@@ -7,6 +7,7 @@ It holds the non-final rounds only, so its size does not depend on the length of
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, KeysView
 from itertools import takewhile
+from typing import Any
 
 import msgspec
 from msgspec import Struct, field
@@ -38,6 +39,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
+from roundledger.protocol.levels import LevelReport
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.node_set import NodeSet, create_node_set
@@ -153,6 +155,8 @@ class Round(Struct):
     round_number: RoundNumber
     audits: RoundAudits
     base: Base
+    # The step factor, the upper hosts and the digest that their headers name.
+    upper_level: dict[str, Any] | None = None
     # Only `lifecycle.advance_phase` changes it.
     phase: Phase = Phase.ABANDONED
     open_index: LogIndex = LogIndex(0)
@@ -319,6 +323,8 @@ class LedgerState(Struct):
     schedule_first_rounds: list[int] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
     training_amendments: Training = ()
+    # By participant index: its latest one.
+    level_reports: dict[ParticipantIndex, LevelReport] = field(default_factory=dict)
     removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)

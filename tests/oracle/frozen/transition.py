@@ -12,8 +12,10 @@ from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
+from roundledger.protocol.levels import RecordLevel
 from tests.oracle.frozen import disputes, participants, rounds, suspicions, variations
 from tests.oracle.frozen.audits.commands import apply_audit_command
+from tests.oracle.frozen.levels import record_level_report
 from tests.oracle.frozen.losses import record_late_loss
 from tests.oracle.frozen.presumptions import presume_fakes
 from tests.oracle.frozen.related_runs.commands import apply_related_command, convict_enrolled_keys
@@ -63,6 +65,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
         case entries.RecordReport() | entries.RecordClosing():
             apply_related_command(state, command)
 
+        case RecordLevel(report):
+            record_level_report(state, report.body)
         case entries.OpenRound(round_number):
             rounds.open_round(state, round_number)
         case entries.Accept(headers):

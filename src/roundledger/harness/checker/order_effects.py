@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from roundledger.harness.checker.levels import check_slot_level, is_upper_slot
 from roundledger.harness.checker.nodes import check_published_nodes
 from roundledger.harness.checker.orders import RunTerms
 from roundledger.harness.checker.timeline import Timeline
@@ -15,6 +16,7 @@ from roundledger.harness.checker.violations import (
 )
 from roundledger.harness.loadtest.history import Call
 from roundledger.protocol.api import attestations, ownership, reads
+from roundledger.protocol.api.levels import SlotLevelRead, SlotLevelReply
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, DatasetRead
 from roundledger.protocol.certificates import Certificate
@@ -35,6 +37,8 @@ class OrderEffectChecker:
         match reply:
             case Duties():
                 require_fields(Check.OWNER_ORDER, reply, exclusions_digest=terms.hash_amendments())
+            case SlotLevelReply() if isinstance(request, SlotLevelRead):
+                check_slot_level(timeline, request, reply, log_index)
             case ownership.Takedowns():
                 require_fields(
                     Check.OWNER_ORDER,
@@ -75,9 +79,9 @@ class OrderEffectChecker:
         """The servers enforce this. The transition must accept the ledgers of release 0.2.0."""
         terms = self._timeline.states[-1].terms
         for accepted in self._timeline.contributions:
-            if accepted.exclusions_digest != terms.hash_amendments(
-                accepted.header.slot.round_number
-            ):
+            slot = accepted.header.slot
+            is_upper = is_upper_slot(self._timeline, slot.round_number, slot.host_index)
+            if accepted.exclusions_digest != terms.hash_amendments(slot.round_number, is_upper):
                 message = (
                     f"executor {accepted.header.executor_index} signed other amendments than its "
                     f"round has, and was accepted at log_index={accepted.accept_index}"

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from roundledger.harness.checker.nodes import NodeTerms, build_initial_nodes, change_nodes
 from roundledger.protocol import orders
-from roundledger.protocol.amendments import Amendments, Training, TrainingAmendment
+from roundledger.protocol.amendments import UPPER_LEVEL, Amendments, Training, TrainingAmendment
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -61,11 +61,13 @@ class RunTerms:
     def amendments(self) -> Amendments:
         return Amendments(self.exclusions, self.training)
 
-    def hash_amendments(self, round_number: int = sys.maxsize) -> Digest | None:
+    def hash_amendments(
+        self, round_number: int = sys.maxsize, is_upper: bool = False
+    ) -> Digest | None:
         """Return the digest of the amendments that apply to the round, or None if none does."""
         exclusions = tuple(item for item in self.exclusions if item.first_round <= round_number)
         training = tuple(item for item in self.training if item.first_round <= round_number)
-        return Amendments(exclusions, training).compute_named_digest()
+        return Amendments(exclusions, training + (UPPER_LEVEL,) * is_upper).compute_named_digest()
 
     def find_inherited_probation(self, participant_index: int) -> int:
         """Only the orders before all others apply to a key that enrolls later."""
