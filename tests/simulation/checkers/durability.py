@@ -22,7 +22,10 @@ class DurabilityChecker:
         self._cluster = cluster
         manifest = cluster.run.manifest
         stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
-        self._groups = [manifest.list_replica_names(), *stripe_groups]
+        self._groups = list(stripe_groups)
+        # Each set of voters of which only a minority may lose data. There are two during a change.
+        self.replica_groups = [manifest.list_replica_names()]
+        self._guard_check = guard_check
         # By any key under which `release_obligation` can end one.
         self._obligations = {}
         # By node name: the contents that faults destroyed, and those that the node removed.
@@ -34,8 +37,12 @@ class DurabilityChecker:
         self._degraded_names = set()
         # The nodes whose copy or acknowledgement may be the one wrong value of P8.
         self.unreliable_names = set()
-        for name, disk in cluster.disks.items():
-            disk.after_removal = partial(guard_check, self._check_removal, name)
+        for name in cluster.disks:
+            self.watch_disk(name)
+
+    def watch_disk(self, name):
+        check_removal = partial(self._guard_check, self._check_removal, name)
+        self._cluster.disks[name].after_removal = check_removal
 
     def add_obligation(self, key, description, data, group_names):
         self._obligations[key] = obligation = Obligation(description, data, group_names)
@@ -59,7 +66,8 @@ class DurabilityChecker:
         """Return whether the fault model allows the disks of `names` to lose data now."""
         self._degraded_names = set(filter(self.find_missing_data, self._degraded_names))
         degraded_names = self._degraded_names.union(names, self.unreliable_names)
-        return all(2 * len(degraded_names & set(group)) < len(group) for group in self._groups)
+        groups = *self.replica_groups, *self._groups
+        return all(2 * len(degraded_names & set(group)) < len(group) for group in groups)
 
     def record_data_loss(self, name):
         """Call this before a fault destroys data. The copies still count as having been made."""
