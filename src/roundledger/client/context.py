@@ -1,7 +1,7 @@
 """The settings and resources that a participant's duties have in common."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -77,7 +77,7 @@ class RunResources:
     def __init__(
         self,
         run: Run,
-        node_names: Iterable[str],
+        node_names: Collection[str],
         weights_cache: WeightsCache | None = None,
         device: str = "cpu",
     ) -> None:
@@ -86,7 +86,11 @@ class RunResources:
         # The owner can amend both.
         self.round_ms = run.manifest.policy.round_ms
         self.move_timeout_ms = run.manifest.policy.move_timeout_ms
+        # A `NodeFollower` changes these two in place.
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
+        self.replica_names = (
+            NodeRole.REPLICA.select_names(node_names) or run.manifest.list_replica_names()
+        )
         import_release(recipe.program.name)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
