@@ -50,8 +50,11 @@ class ShardMirror:
 
     async def add_chunks(self, dataset: PartialDataset, chunk_indexes: list[int]) -> list[int]:
         """Add chunks until a read fails. Return the indexes of the rest, for the aggregators."""
-        loop, indexes = asyncio.get_running_loop(), iter(chunk_indexes)
-        if not chunk_indexes or loop.time() < self._retry_time:
+        # A mirror has no added dataset.
+        chunk_count = self._layout.chunk_count if dataset.spec == self._layout.spec else 0
+        mirrored_indexes = [index for index in chunk_indexes if index < chunk_count]
+        loop, indexes = asyncio.get_running_loop(), iter(mirrored_indexes)
+        if not mirrored_indexes or loop.time() < self._retry_time:
             return chunk_indexes
         start_time, reader_count, slowest_ms = loop.time(), self._reader_count, 1
 

@@ -3,9 +3,16 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from roundledger.protocol.added_data import (
+    DATASET_STRIDE_CHUNKS,
+    AddedSpecs,
+    get_chunk_indexes,
+    select_local_ranges,
+)
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, list_range_indexes
-from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.dataset_shards import ShardedDataset, open_added_dataset
 from roundledger.storage.local_files import (
     delete_temporary_files,
     read_file,
@@ -41,6 +48,14 @@ class StoredDataset:
             return ShardedDataset(self.shards_path, spec, shards, self.read_removed())
         return verify_text(spec, read_file(self.text_path, spec.byte_count), self.read_removed())
 
+    def open_added(self, added: AddedSpecs) -> list[ShardedDataset]:
+        """Return the added datasets, each with its own part of the removed chunks."""
+        ranges, datasets = self.read_removed().ranges if added else (), []
+        for index, spec in enumerate(added, 1):
+            removed = RemovedChunks(select_local_ranges(ranges, get_chunk_indexes(index, spec)))
+            datasets.append(open_added_dataset(self.shards_path, spec, removed))
+        return datasets
+
     def erase_chunks(self, removed: RemovedChunks) -> None:
         """Overwrite the chunks with zeros in the files that exist. A crash leaves a valid copy."""
         spec = self.recipe.dataset
@@ -52,10 +67,17 @@ class StoredDataset:
 
     def discard_removal(self) -> None:
         """Empty the list of removed chunks. Raise `VerificationError` if any of them is erased."""
-        spec = self.recipe.dataset
+        spec, ranges = self.recipe.dataset, self.read_removed().ranges
+        # Only the ledger tells which directory has such a chunk, and it may be behind.
+        if (
+            ranges
+            and ranges[-1].stop > DATASET_STRIDE_CHUNKS
+            and any(self.shards_path.glob("added-*"))
+        ):
+            raise VerificationError("chunks of an added dataset may be erased")
         if shards := self.recipe.shards:
             dataset = ShardedDataset(self.shards_path, spec, shards)
-            for index in list_range_indexes(self.read_removed().ranges):
+            for index in list_range_indexes(ranges):
                 path = dataset.get_path(dataset.layout.get_shard_index(index))
                 if index < dataset.layout.chunk_count and path.exists():
                     dataset.get_chunk(index)

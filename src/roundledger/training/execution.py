@@ -15,7 +15,7 @@ from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest, hash_object, hash_values
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.training.dataset import Dataset, list_chunk_indexes, verify_chunk
+from roundledger.training.dataset import Dataset, verify_chunk
 from roundledger.training.float_mode import check_float_mode
 from roundledger.training.graph import (
     Operation,
@@ -204,10 +204,10 @@ def rehash_inputs(
             for index, digest in enumerate(map_stripes(hash_value, weights.get_stripes())):
                 if digest != weights.stripe_digests[index]:
                     raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
-    for index in list_chunk_indexes(dataset.spec, byte_ranges):
+    for index in dataset.list_chunks(byte_ranges):
         chunk = dataset.get_chunk(index)
         try:
-            verify_chunk(dataset.spec, chunk)
+            verify_chunk(dataset.locate_chunk(index)[0], chunk)
         except VerificationError as error:
             raise CorruptInputError(f"cached dataset chunk {index} changed", None) from error
 

@@ -11,6 +11,13 @@ from roundledger.protocol.recipe import DatasetSpec, ShardSpec
 from roundledger.training.dataset import DatasetChunk, count_chunks, verify_chunk
 
 SHARD_CHUNK_BYTES = 8192
+# In a run directory, a node directory, an export and a backup.
+SHARDS_NAME = "shards"
+
+
+def get_added_directory_name(spec: DatasetSpec) -> str:
+    """Return the subdirectory of `SHARDS_NAME` that holds an added dataset."""
+    return f"added-{spec.root.hex()}"
 
 
 class ShardLayout:

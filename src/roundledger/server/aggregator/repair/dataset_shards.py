@@ -30,11 +30,8 @@ async def fetch_peer_chunks(
 ) -> None:
     """Add those of the chunks that another aggregator has."""
     session = Session(context.transport, (), context.random, retry_timeout_ms=0)
-    peer_names = [
-        NodeRole.AGGREGATOR.format_name(index)
-        for index in range(context.run.manifest.aggregator_count)
-        if index != context.node_index
-    ]
+    own_name = NodeRole.AGGREGATOR.format_name(context.node_index)
+    peer_names = [i for i in NodeRole.AGGREGATOR.select_names(context.node_urls) if i != own_name]
     pending = iter(chunk_indexes if peer_names else ())
 
     async def fetch_pending() -> None:
