@@ -133,6 +133,13 @@ def get_seen_generations(owner_key: PublicKey) -> dict[str, int]:
     return {}
 
 
+def revoke_node_certificate(owner_key: PublicKey, run_id: bytes, node_name: str) -> None:
+    """Refuse every certificate of a removed node. The table of generations records that too."""
+    from roundledger.network.certificates import format_authority_name
+
+    get_seen_generations(owner_key)[f"{format_authority_name(run_id)} {node_name}"] = 1
+
+
 def _create_checking_class(trust: ServerTrust) -> type[ssl.SSLObject]:
     """OpenSSL's revocation lists need the key of the authority, which is never stored."""
     from roundledger.network import certificates
@@ -164,6 +171,9 @@ def _create_checking_class(trust: ServerTrust) -> type[ssl.SSLObject]:
             return super().write(data)
 
         def _check_generation(self, min_generation: int) -> None:
+            node_name, authority_name, _ = self._server
+            if f"{authority_name} {node_name}" in seen_generations:
+                _refuse_certificate(f"the owner has removed {node_name} from the run")
             if self._server.generation < min_generation:
                 _refuse_certificate(
                     f"`amend keys` has replaced this certificate of {self._server.node_name}"
