@@ -8,6 +8,7 @@ from roundledger.ledger import duties
 from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
+from roundledger.ledger.levels import build_level_duties
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import MAX_WAIT_MS
@@ -162,6 +163,7 @@ class DutyService:
             is_convicted=index in state.convictions,
             probation=state.audits.get_probation_status(index),
             is_run_complete=state.is_run_complete,
+            levels=build_level_duties(state, index, round_, open_slots),
             round_ms=state.amended_policy.round_ms if state.amended_policy else None,
             handover=find_handover(state) if state.is_run_complete else None,
             waiting_for=None if assignment else self._describe_delay(),

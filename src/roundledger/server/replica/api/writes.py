@@ -196,6 +196,7 @@ class WriteService:
             await self._applier.synchronize()
         try:
             command = entries.RecordVerdict(verdict, await self.load_final_slot(header))
+            await self._check_exclusions(verdict.header)
             disputes.check_verdict(state, command)
         except RejectedCommandError:
             return reply or await self._cluster.call_leader(LEADER_PROPOSE, request)
@@ -210,6 +211,7 @@ class WriteService:
             final_slot = await self.load_final_slot(recheck.header.body)
             if final_slot is None or final_slot.stripe_weights != recheck.stripe_weights:
                 raise RejectedCommandError("no final slot has the recheck's stripe_weights")
+            await self._check_exclusions(recheck.header)
             if not can_request_recheck(self._state, recheck.header.body):
                 raise RejectedCommandError("the ledger takes no recheck of this header now")
 
@@ -248,7 +250,7 @@ class WriteService:
         return reply.rejection
 
     async def _check_exclusions(self, challenged: SignedHeader) -> None:
-        """An executor could sign a header of a lost history again, and replay its challenge."""
+        """An executor could sign a header again: at the other level, or for a lost history."""
         slot = challenged.body.slot
         held: Sequence[SignedHeader] = ()
         if round_ := self._state.rounds.get(slot.round_number):
