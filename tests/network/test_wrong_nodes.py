@@ -10,6 +10,7 @@ from roundledger.client.connection import connect_run
 from roundledger.network.http_server import HttpServer
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.settings import HttpSettings
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import POLL_DUTIES
 from roundledger.protocol.api.reads import GET_RUN, RunReply
 from roundledger.protocol.errors import ConfigurationError
@@ -46,6 +47,21 @@ async def serve_node(run, *, is_replica=True, node_urls=None, version=PROTOCOL_V
     server = HttpServer(service, HttpSettings(), run.run_id)
     async with run_server(server) as port:
         yield f"http://127.0.0.1:{port}", service
+
+
+def test_transport_learns_only_unknown_urls_from_the_reply_of_its_run():
+    async def scenario():
+        async with (
+            serve_node(RUN) as (added_url, _),
+            serve_node(RUN, node_urls={"node": added_url, "added": added_url}) as (url, _),
+            HttpTransport({"node": url}, TRUST, run_id=RUN.run_id) as transport,
+        ):
+            with pytest.raises(WrongNodeError, match="'added' is unknown"):
+                await transport.call("added", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            await transport.call("node", GET_RUN, Read(), timeout_ms=TIMEOUT_MS)
+            assert transport.node_urls == {"node": url, "added": added_url}
+
+    run_without_stalls(scenario())
 
 
 def test_node_of_another_run_runs_no_handler_and_the_other_url_is_used():

@@ -20,7 +20,8 @@ from roundledger.network.http_mapping import (
     VERSION_HEADER,
     format_target,
 )
-from roundledger.network.tls import ServerTrust, normalize_url
+from roundledger.network.tls import ServerTrust, normalize_url, select_valid_urls
+from roundledger.protocol.api.reads import RunReply
 from roundledger.protocol.api.stripes import ByteRange, RangeRead, WholeObjectRange
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
@@ -132,7 +133,7 @@ class HttpTransport:
             return cast(ReplyT, await self._read_mirror(node_name, request, timeout_ms))
         base_url = self.node_urls.get(node_name)
         if base_url is None:
-            raise UnavailableError(f"the URL of node {node_name!r} is unknown")
+            raise WrongNodeError(f"the URL of node {node_name!r} is unknown")
         if base_url not in self._sessions:
             self._sessions[base_url] = http_client.create_session(base_url, self._trust)
         exchange = http_client.Exchange(self._sessions[base_url], timeout_ms)
@@ -227,9 +228,13 @@ class HttpTransport:
                 self._answered_urls.add(base_url)
                 if route.immutable and response.status in _RANGE_STATUSES:
                     return cast(ReplyT, await self._read_range(exchange, response, request))
-                return await self._read_reply(exchange, response, reply_type)
+                reply = await self._read_reply(exchange, response, reply_type)
         finally:
             exchange.release_connection()
+        if self.run_id and isinstance(reply, RunReply):  # It names the nodes that orders added.
+            urls = select_valid_urls(reply.node_urls)
+            self.add_node_urls({name: urls[name] for name in urls if name not in self.node_urls})
+        return reply
 
     async def _read_reply(
         self, exchange: Exchange, response: ClientResponse, reply_type: type[ReplyT]
