@@ -110,7 +110,7 @@ def test_host_computes_during_the_confirmation_and_uses_only_a_confirmed_result(
     context = Mock(session=session, resources=resources, runner=Mock(execute_slot=execute_slot))
     context.retry_computation = lambda attempt: attempt()
     job = Mock(slot=Mock(round_number=5), execution=None, load_failure_count=0)
-    update = Host(context, Mock(), MagicMock(), Mock())._compute_update(job)
+    update = Host(context, Mock(), MagicMock(), Mock(), Mock())._compute_update(job)
     assert SimulatedLoop().run(asyncio.wait_for(update, 100)).exclusions == expected
     assert reply_event.is_set()
     assert applied_lists == ([(), expected] if expected else [()])

@@ -11,6 +11,7 @@ from roundledger.client.auditor import Auditor
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.host import Host
+from roundledger.client.levels import LevelSelector
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.participation import AuditTask, Duties
@@ -103,7 +104,9 @@ def test_slot_that_closes_before_it_is_computed_delays_no_audit():
 
     async def run_round():
         async with TaskScope() as scope:
-            host = Host(context, DevicePriorities(engine, 0, 10_000), LoadPriorities(), scope)
+            priorities = DevicePriorities(engine, 0, 10_000)
+            levels = LevelSelector(context, priorities, scope, is_auditor=True)
+            host = Host(context, priorities, LoadPriorities(), levels, scope)
             host.update_duties(duties)
             await asyncio.sleep(1)
             host.update_duties(replace(duties, open_slots=()))

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 from roundledger.network.http_mapping import VERSION_HEADER
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.disputes import MAX_MOVE_BYTES
+from roundledger.protocol.api.levels import REPORT_LEVEL, LevelRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import Accept, Tick
+from roundledger.protocol.levels import LevelReport
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.orders import Order, Revoke
 from roundledger.protocol.replies import InvalidRequestError
@@ -87,7 +89,9 @@ async def run_bad_requests(path):
         logged_commands = []
         test_run.observer.listeners.append(lambda outcome: logged_commands.append(outcome.command))
 
+        report = LevelReport(is_upper=True, participant_index=host.index, round_number=1)
         requests = [
+            (REPORT_LEVEL, LevelRequest(honest_host.key.sign(test_run.run.run_id, report))),
             *build_unauthorized_requests(test_run.owner, host, honest_host),
             *((UPLOAD_STRIPE, upload) for upload in build_malformed_uploads(host)),
             (UPLOAD_STRIPE, build_upload_above_norm_cap(oversized_host)),

@@ -1,6 +1,7 @@
 """Fills the open slots of a participant: its own, and those for which it is a substitute."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -16,10 +17,12 @@ from roundledger.client.events import (
     SlotStarted,
     WeightsLoaded,
 )
+from roundledger.client.levels import LevelSelector, confirm_level
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.uploads import Upload, UploadHedging
 from roundledger.concurrency import TaskScope, get_monotonic_ms
+from roundledger.protocol.amendments import get_upper_step_factor
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
@@ -38,6 +41,7 @@ from roundledger.protocol.replies import (
     StaleBaseError,
 )
 from roundledger.protocol.takedowns import hash_exclusions
+from roundledger.training.exclusions import ChunkMap
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
 
@@ -60,12 +64,16 @@ class _Job:
     assignment: Assignment
     epoch: int
     attached_deltas: tuple[memoryview, ...]
+    is_upper: bool
+    # The replica that told `is_upper`, until a second one has confirmed it.
+    level_source_name: str | None
     task: asyncio.Task[None] | None = None
     # Set once the upload starts. A reopened slot gets the same header, and so no equivocation.
     execution: Execution | None = None
-    # Of the round's exclusions, as `execution` applied them. A slot does not name them.
+    # Of the round's amendments and the level, as `execution` applied them. A slot names neither.
     exclusions_digest: Digest = b""
     load_failure_count: int = 0
+    on_weights_loaded: Callable[[], None] = lambda: None
 
 
 class Host:
@@ -74,12 +82,14 @@ class Host:
         context: ParticipantContext,
         priorities: DevicePriorities,
         loads: LoadPriorities,
+        levels: LevelSelector,
         scope: TaskScope,
         signing_history: SigningHistory | None = None,
     ) -> None:
         self._context = context
         self._priorities = priorities
         self._loads = loads
+        self._levels = levels
         self._scope = scope
         self._signing_history = signing_history
         self._duties: Duties | None = None
@@ -125,14 +135,18 @@ class Host:
                     not job.task
                     and (job.assignment.open_index, job.epoch) != (assignment.open_index, epoch)
                 ):
-                    previous, job = job, _Job(slot, assignment, epoch, duties.deltas)
+                    levels, previous = duties.levels, job
+                    is_upper = levels is not None and host_index in levels.upper_slots
+                    level = is_upper, self._levels.source_name
+                    job = _Job(slot, assignment, epoch, duties.deltas, *level)
                     if previous:
                         job.execution = previous.execution
                         job.exclusions_digest = previous.exclusions_digest
                     is_behind = self._loads.foreground_count
                     self.held_weights_digest = None if is_behind else slot.base_digest
                     deadline_time = self._deadline_ms and self._deadline_ms / 1000
-                    self._priorities.plan_slot(slot.round_number, deadline_time)
+                    work_factor = levels.upper_step_factor if levels and is_upper else 1
+                    self._priorities.plan_slot(slot.round_number, deadline_time, work_factor)
                     job.task = self._scope.create_task(self._run_job(job))
                 self._jobs[slot] = job
         for job in obsolete_jobs.values():
@@ -149,7 +163,10 @@ class Host:
         emit_event = self._context.emit_event
         emit_event(SlotStarted(job.slot))
         try:
-            outcome = await self._fill_slot(job)
+            is_timed = job.slot.host_index == self._context.participant_index and not job.execution
+            deadline_ms = self._deadline_ms if is_timed else None
+            with self._levels.time_slot(deadline_ms, job.is_upper) as job.on_weights_loaded:
+                outcome = await self._fill_slot(job)
         except asyncio.CancelledError:
             emit_event(SlotEnded(job.slot, SlotOutcome.CANCELLED))
             raise
@@ -224,9 +241,9 @@ class Host:
         )
 
     async def _compute_update(self, job: _Job) -> Execution:
-        """Compute again unless two replicas confirm the exclusions that the execution applied."""
+        """Compute again unless two replicas confirm the amendments and the level it applied."""
         retry = self._context.retry_computation
-        fetch_digest = partial(self._fetch_exclusions_digest, job.slot)
+        fetch_digest = partial(self._fetch_exclusions_digest, job)
         while not (job.execution and job.exclusions_digest == await retry(fetch_digest)):
             job.execution = None
             # The confirmation takes a round trip and needs a leader, so it overlaps the work.
@@ -237,18 +254,25 @@ class Host:
             job.execution = execution
         return job.execution
 
-    async def _fetch_exclusions_digest(self, slot: Slot) -> Digest:
+    async def _fetch_exclusions_digest(self, job: _Job) -> Digest:
         session, exclusions = self._context.session, self._context.resources.exclusions
-        chunk_map = await exclusions.fetch_chunk_map(session, slot.round_number)
-        return chunk_map.amendments.compute_digest()
+        slot, source_name = job.slot, job.level_source_name
+        amendments = (await exclusions.fetch_chunk_map(session, slot.round_number)).amendments
+        if source_name is not None and get_upper_step_factor(amendments.training) > 1:
+            job.is_upper = await confirm_level(session, slot, job.is_upper, source_name)
+            job.level_source_name = None
+        return amendments.select_level(slot.round_number, job.is_upper).compute_digest()
 
     async def _attempt_slot(self, job: _Job) -> Execution:
         context = self._context
         weights = await self._load_weights(job)
         context.emit_event(WeightsLoaded(job.slot))
+        job.on_weights_loaded()
         resources, slot = context.resources, job.slot
         chunk_map = await resources.exclusions.predict_chunk_map(context.session, slot.round_number)
-        job.exclusions_digest = chunk_map.amendments.compute_digest()
+        amendments = chunk_map.amendments.select_level(slot.round_number, job.is_upper)
+        chunk_map = ChunkMap(amendments, slot.round_number)
+        job.exclusions_digest = amendments.compute_digest()
         byte_ranges = chunk_map.list_ranges(resources.program, slot)
         dataset = await resources.load_mapped_ranges(context.downloader, chunk_map, byte_ranges)
         execution = await context.runner.execute_slot(job.slot, weights, dataset)

@@ -29,6 +29,7 @@ from roundledger.client.events import (
     RequestFailed,
 )
 from roundledger.client.host import Host
+from roundledger.client.levels import LevelSelector
 from roundledger.client.polling import DutyPoller
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.reader import Reader
@@ -251,7 +252,8 @@ class Participant:
         context, settings = self._context, self._context.settings
         round_ms, loads = self.manifest.policy.round_ms, LoadPriorities()
         priorities = DevicePriorities(context.engine, context.participant_index, round_ms)
-        host = Host(context, priorities, loads, scope, self._signing_history)
+        levels = LevelSelector(context, priorities, scope, self._is_auditor)
+        host = Host(context, priorities, loads, levels, scope, self._signing_history)
         auditor = Auditor(context, loads, scope) if self._is_auditor else None
         if auditor:
             scope.create_task(auditor.run())
@@ -270,6 +272,7 @@ class Participant:
                 self.handover = duties.handover
                 return Departure.RUN_COMPLETE
             priorities.round_seconds = context.resources.round_ms / 1000
+            levels.update_duties(duties.levels, poller.source_name)
             host.update_duties(duties)
             if auditor:
                 priorities.order_audits(duties.audits)

@@ -50,6 +50,8 @@ class DevicePriorities:
         self.round_seconds = round_ms / 1000
         self._audits: dict[Slot, tuple[int, AuditReason]] = {}
         self._slot_round = 0
+        # Of the latest slot. The engine's speed is that of a lower slot.
+        self._work_factor = 1
         self._is_slot_urgent = False
         # Until when audits may precede the slot. None for a recomputed slot.
         self._yield_end_time: float | None = None
@@ -62,7 +64,9 @@ class DevicePriorities:
         }
         self._engine.reschedule_jobs()
 
-    def plan_slot(self, round_number: int, deadline_time: float | None) -> None:
+    def plan_slot(
+        self, round_number: int, deadline_time: float | None, work_factor: int = 1
+    ) -> None:
         """Make room for a slot that has just opened. A recomputed one has no `deadline_time`."""
         self._slot_round, self._is_slot_urgent = round_number, False
         if self._urgency_timer:
@@ -72,9 +76,9 @@ class DevicePriorities:
             self._engine.cancel_reservation()
             self._engine.reschedule_jobs()
             return
+        self._work_factor = work_factor
         loop, start_time = asyncio.get_running_loop(), self._find_latest_start(deadline_time)
-        compute_seconds = self._engine.estimate_speed().contribution_seconds
-        self._yield_end_time = loop.time() + COMPUTE_MARGIN * compute_seconds
+        self._yield_end_time = loop.time() + COMPUTE_MARGIN * self._estimate_slot_seconds()
         # Another job's step cannot be interrupted, so none may begin later than this.
         urgency_time = start_time - self._engine.estimate_speed().step_seconds
         self._is_slot_urgent = urgency_time <= loop.time()
@@ -94,8 +98,11 @@ class DevicePriorities:
             opening_time + MAX_OPENING_DELAY_ROUND_FRACTION * self.round_seconds,
         )
 
+    def _estimate_slot_seconds(self) -> float:
+        return self._engine.estimate_speed().contribution_seconds * self._work_factor
+
     def _find_latest_start(self, deadline_time: float) -> float:
-        if not (compute_seconds := self._engine.estimate_speed().contribution_seconds):
+        if not (compute_seconds := self._estimate_slot_seconds()):
             return -math.inf
         margin_seconds = max(
             DEADLINE_MARGIN_ROUND_FRACTION * self.round_seconds,
