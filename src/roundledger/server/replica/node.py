@@ -26,17 +26,17 @@ from roundledger.server.ledger_identity.witnesses import WitnessService
 from roundledger.server.node import NodeContext
 from roundledger.server.referee_orders import list_referee_names
 from roundledger.server.replica import peer_api
+from roundledger.server.replica.admission.endpoints import bind_admission_endpoints
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
-from roundledger.server.replica.api.ownership import OwnershipService
+from roundledger.server.replica.api.levels import LevelService
 from roundledger.server.replica.api.pass_batches import PassMerger, Stage
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
-from roundledger.server.replica.api.progress import RankingService
 from roundledger.server.replica.api.proposal_batches import ProposalBatches
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
@@ -135,6 +135,7 @@ class Replica:
         self._leader_merger = PassMerger(applier, self._propose_here)
         self._passes = PassService(applier, signatures, self._merger)
         self._batches = ProposalBatches(cluster, self.service)
+        self._levels = LevelService(applier, signatures, self._batches)
         self._writes = WriteService(
             run, cluster, applier, signatures, history, final_rounds, voided, self._batches
         )
@@ -318,9 +319,9 @@ class Replica:
 
     def _bind_public_endpoints(self) -> None:
         bind = self.service.bind
-        bind(participation.ENROLL, self._writes.enroll)
         bind(participation.POLL_DUTIES, self._duties.poll_duties)
         self._passes.bind_endpoints(self.service)
+        self._levels.bind_endpoints(self.service)
         bind(participation.SUBMIT_CHALLENGE, self._writes.submit_challenge)
         bind(
             participation.SUBMIT_ORDER,
@@ -340,8 +341,7 @@ class Replica:
         self._witnesses.bind_endpoints(self.service)
         LostReplicaService(self._cluster).bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
-        RankingService(self.applier).bind_endpoints(self.service)
-        OwnershipService(self._context, self.applier).bind_endpoints(self.service)
+        bind_admission_endpoints(self.service, self._context, self.applier, self._writes)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)
         bind(browsing.LIST_HOST_SLOTS, self._browsing.list_host_slots)

@@ -13,6 +13,7 @@ from roundledger.ledger.disputes import (
     has_varied,
 )
 from roundledger.ledger.invites import check_enrollment
+from roundledger.ledger.levels import check_level_report
 from roundledger.ledger.order_effects import check_new_order
 from roundledger.ledger.related_runs.commands import check_related_command
 from roundledger.ledger.retirement import check_not_retired
@@ -20,6 +21,7 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.suspicions import check_suspicion, uses_suspicions
 from roundledger.protocol import entries, orders
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.referee_orders import list_referee_names, verify_referee_order
 
@@ -30,6 +32,8 @@ def check_request(state: LedgerState, command: entries.Command, node_names: Iter
     match command:
         case entries.RecordReport() | entries.RecordClosing():
             check_related_command(state, command)
+        case RecordLevel(report):
+            check_level_report(state, report.body)
         case entries.Enroll(enrollment):
             check_enrollment(state, enrollment)
         case entries.ApplyOrder(order):
