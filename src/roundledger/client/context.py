@@ -19,6 +19,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.verdict_reports import VerdictReports
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Header, Slot
@@ -136,10 +137,11 @@ class RunResources:
     async def load_mapped_ranges(
         self, downloader: Downloader, chunk_map: ChunkMap, byte_ranges: list[range]
     ) -> Dataset:
-        if self.dataset.spec != self.program.recipe.dataset:  # Damaged in memory.
-            self.dataset = PartialDataset(self.program.recipe.dataset)
-        if self.dataset.held_bytes > MAX_DATASET_BYTES:
-            self.dataset = PartialDataset(self.dataset.spec)  # Running jobs keep the previous one.
+        spec, added = self.program.recipe.dataset, list_added_specs(chunk_map.amendments.training)
+        # They also differ after a restore, or after damage in memory.
+        is_stale = self.dataset.specs[: len(added) + 1] != (spec, *added)
+        if is_stale or self.dataset.held_bytes > MAX_DATASET_BYTES:
+            self.dataset = PartialDataset(spec, added=added)  # Running jobs keep the previous one.
         dataset = self.dataset
         await downloader.fill_chunks(dataset, chunk_map.list_sources(dataset.spec, byte_ranges))
         return chunk_map.build_view(dataset, byte_ranges)

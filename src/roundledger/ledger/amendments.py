@@ -1,11 +1,13 @@
 """The rules for changing what the slots of later rounds compute."""
 
+from roundledger.ledger.added_data import check_added_dataset
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.amendments import (
     LOCAL_STEPS,
     MAX_TRAINING_AMENDMENTS,
     Training,
     TrainingAmendment,
+    TrainingChange,
     hash_pass_inputs,
 )
 from roundledger.protocol.contributions import SignedHeader
@@ -24,9 +26,11 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
     program = state.manifest.recipe.program
     if action.change.is_upper or action.change.upper_step_factor:
         raise RejectedCommandError("an order cannot set a level")
-    if not action.change.local_steps:
+    if action.change == TrainingChange():
         raise RejectedCommandError("the order changes nothing")
-    if LOCAL_STEPS not in program.settings:
+    if action.change.dataset:
+        check_added_dataset(state, action.change.dataset)
+    if action.change.local_steps and LOCAL_STEPS not in program.settings:
         raise RejectedCommandError(f"program {program.name!r} has no setting {LOCAL_STEPS!r}")
     count = sum(isinstance(item.body.action, AmendTraining) for item in state.orders)
     if count >= MAX_TRAINING_AMENDMENTS:

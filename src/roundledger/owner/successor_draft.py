@@ -48,7 +48,7 @@ def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
         case AmendSchedule(schedule):
             table = ScheduleSettings.from_schedule(schedule)
             return replace(settings, training=replace(settings.training, schedule=table))
-        case AmendTraining(change):
+        case AmendTraining(change) if change.local_steps:
             return set_local_steps(settings, change.local_steps)
         case AmendTiming() as timing:
             return _apply_round_fields(settings, asdict(timing))

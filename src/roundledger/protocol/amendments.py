@@ -4,6 +4,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from roundledger.protocol.added_data import AddedDataset, AddedSpecs
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
@@ -19,6 +20,7 @@ MAX_STEP_FACTOR = 16
 class TrainingChange(NamedRecord, frozen=True, kw_only=True):
     """A field at its default changes nothing."""
 
+    dataset: AddedDataset | None = None
     # Only `UPPER_LEVEL` sets it, and no order may.
     is_upper: bool = False
     local_steps: Unsigned = 0
@@ -72,6 +74,10 @@ def get_work_factor(training: Training) -> int:
 
 def select_training(training: Training, round_number: int) -> Training:
     return tuple(item for item in training if item.first_round <= round_number)
+
+
+def list_added_specs(training: Training) -> AddedSpecs:
+    return tuple(item.change.dataset.spec for item in training if item.change.dataset)
 
 
 def hash_training(training: Training) -> Digest | None:

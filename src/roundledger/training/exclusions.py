@@ -7,7 +7,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
 
-from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, list_added_specs
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.takedowns import (
@@ -29,6 +29,7 @@ class ChunkMap:
     def __init__(self, amendments: Amendments, round_number: int) -> None:
         self.amendments = amendments.select_round(round_number)
         self.exclusions = self.amendments.exclusions
+        self.added = list_added_specs(self.amendments.training)
         self._ranges = ranges = merge_exclusions(self.exclusions)
         chunk_count = self.exclusions[-1].training_chunk_count if self.exclusions else 0
         self._kept_count = count_kept_chunks(ranges, chunk_count)
@@ -54,11 +55,11 @@ class ChunkMap:
         return amended.get_data_ranges(slot.round_number, slot.host_index)
 
     def list_sources(self, spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
-        return list(map(self.map_index, list_chunk_indexes(spec, byte_ranges)))
+        return list(map(self.map_index, list_chunk_indexes(spec, byte_ranges, self.added)))
 
     def build_view(self, dataset: Dataset, byte_ranges: Iterable[range]) -> Dataset:
         """Return `dataset` itself unless the amendments change an execution on `byte_ranges`."""
-        indexes = list_chunk_indexes(dataset.spec, byte_ranges) if self._ranges else ()
+        indexes = list_chunk_indexes(dataset.spec, byte_ranges, self.added) if self._ranges else ()
         if any(map(self._is_excluded, indexes)):
             return MappedDataset(dataset, self)
         return AmendedDataset(dataset, self) if self.amendments.training else dataset
@@ -68,13 +69,16 @@ class AmendedDataset(Dataset):
     """It carries its round's training, so that no execution can pair other steps with its data."""
 
     def __init__(self, source: Dataset, chunk_map: ChunkMap) -> None:
-        self.spec = source.spec
+        self.spec, self.added = source.spec, chunk_map.added
         self.training = chunk_map.amendments.training
         self.chunk_map = chunk_map
         self._source = source
 
+    def map_index(self, chunk_index: int) -> int:
+        return self.chunk_map.map_index(chunk_index)
+
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
-        return self._source.get_chunk(self.chunk_map.map_index(chunk_index))
+        return self._source.get_chunk(self.map_index(chunk_index))
 
 
 class MappedDataset(AmendedDataset):

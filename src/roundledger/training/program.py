@@ -18,6 +18,8 @@ from roundledger.protocol.amendments import (
     Training,
     compute_work_size,
     get_work_factor,
+    list_added_specs,
+    select_training,
 )
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import encode
@@ -224,7 +226,7 @@ class Program(ABC):
         """
         size = compute_work_size((self._unamended or self).recipe, ())
         step_count = (round_number - 1) * size.upper_steps
-        for item in self.training:
+        for item in select_training(self.training, round_number):
             old_stride, size = size.upper_steps, size.apply_change(item.change)
             step_count += (round_number - item.first_round) * (size.upper_steps - old_stride)
         return step_count
@@ -266,7 +268,7 @@ class Program(ABC):
     def select_data_ranges(self, round_number: int, host_index: int) -> list[range]:
         """Like `get_data_ranges`, but raise if the selection fails or leaves the dataset."""
         byte_ranges = self.graph.select_data(range(self.step_count), round_number, host_index)
-        list_chunk_indexes(self.recipe.dataset, byte_ranges)
+        list_chunk_indexes(self.recipe.dataset, byte_ranges, list_added_specs(self.training))
         return byte_ranges
 
 

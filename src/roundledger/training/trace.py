@@ -7,6 +7,7 @@ hashes to the slot's `base_digest`. The last holds the encoded stripes and hashe
 
 from collections.abc import Mapping, Sequence
 
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, hash_object, hash_values
 from roundledger.protocol.encoding import Label, Record
@@ -57,7 +58,8 @@ def compute_output(
 def list_operation_chunks(program: Program, slot: Slot, operation: Operation) -> list[int]:
     """Return the indexes of the dataset chunks that the witness of `operation` must hold."""
     byte_ranges = operation.select_data(slot.round_number, slot.host_index)
-    return list_chunk_indexes(program.recipe.dataset, byte_ranges)
+    added = list_added_specs(program.training)
+    return list_chunk_indexes(program.recipe.dataset, byte_ranges, added)
 
 
 def execute_operation(
@@ -111,9 +113,13 @@ def verify_chunks(
 ) -> Dataset:
     """Return `chunks` as a dataset. Raise unless they are exactly those that `operation` reads."""
     chunk_indexes = list_operation_chunks(program, slot, operation)
-    if [chunk.proof.leaf_index for chunk in chunks] != chunk_indexes:
+    dataset = PartialDataset(program.recipe.dataset, added=list_added_specs(program.training))
+    leaf_indexes = [dataset.locate_chunk(index)[1] for index in chunk_indexes]
+    if [chunk.proof.leaf_index for chunk in chunks] != leaf_indexes:
         raise VerificationError(f"{operation.name!r} needs exactly dataset chunks {chunk_indexes}")
-    return PartialDataset(program.recipe.dataset, chunks)
+    for index, chunk in zip(chunk_indexes, chunks, strict=True):
+        dataset.set_chunk(index, chunk)
+    return dataset
 
 
 def _parse_inputs(

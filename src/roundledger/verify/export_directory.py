@@ -12,6 +12,7 @@ from typing import Annotated
 
 import msgspec
 
+from roundledger.protocol.amendments import Training, list_added_specs
 from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Record
@@ -32,7 +33,7 @@ from roundledger.training.aggregation import (
 )
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.dataset import Dataset
+from roundledger.training.dataset import Dataset, JoinedDataset
 from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
 from roundledger.training.sum_coding import decode_sum
 from roundledger.verify.ancestry import Ancestry, verify_ancestry
@@ -256,6 +257,11 @@ class ExportDirectory:
         with label_errors(self.dataset_path):
             require_regular_file(self.dataset_path)
             return self.stored_dataset.open_dataset()
+
+    def join_added(self, dataset: Dataset, training: Training) -> Dataset:
+        """Return the result of `read_dataset` with the datasets that `training` adds."""
+        added = self.stored_dataset.open_added(list_added_specs(training))
+        return JoinedDataset([dataset, *added]) if added else dataset
 
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
         byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)

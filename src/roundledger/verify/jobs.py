@@ -56,6 +56,10 @@ class JobContext:
     def dataset(self) -> Dataset:
         return self.directory.read_dataset()
 
+    def open_slot_dataset(self, slot: Slot, amendments: Amendments) -> Dataset:
+        dataset = self.directory.join_added(self.dataset, amendments.training)
+        return apply_amendments(self.program, slot, dataset, amendments)
+
     def load_kernels(self, reexecute: bool) -> None:
         """Load what the jobs need once, so that forked workers inherit it."""
         load_aggregation_kernels(self.program.recipe)
@@ -154,7 +158,7 @@ class SlotJob(Struct, frozen=True, tag=True):
     def run(self, context: JobContext) -> SlotResult:
         stripes = tuple(map(deserialize_weights, self.stripes)) if self.stripes else None
         program, slot = context.program, self.slot
-        dataset = apply_amendments(program, slot, context.dataset, self.amendments)
+        dataset = context.open_slot_dataset(slot, self.amendments)
         execution = execute_contribution(
             program, slot, Weights(self.stripe_digests, stripes), dataset
         )
@@ -176,7 +180,7 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
         run_id, mismatches = context.directory.run.run_id, []
         for offset, item in enumerate(self.items, self.first_offset):
             header, slot = item.header, item.header.slot
-            dataset = apply_amendments(context.program, slot, context.dataset, self.amendments)
+            dataset = context.open_slot_dataset(slot, self.amendments)
             execution = execute_contribution(context.program, slot, weights, dataset)
             for path, payload in zip(self.output_paths, execution.stripe_payloads, strict=False):
                 with Path(os.fsdecode(path)).open("r+b") as file:

@@ -14,7 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from roundledger.protocol.amendments import NO_AMENDMENTS
+from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, list_added_specs
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
@@ -100,10 +100,8 @@ class Recomputation:
         self._window = window
         self._runner = runner
         self._executions: list[Future[None]] = []
-        dataset = runner.context.dataset
-        if isinstance(dataset, ShardedDataset):
-            for shard_index in range(dataset.layout.shard_count):
-                window.submit_task(dataset.verify_shard, shard_index)
+        if isinstance(dataset := runner.context.dataset, ShardedDataset):
+            self._verify_shards(dataset)
         # Holds the updates of pruned rounds between their re-execution and their sum.
         self._scratch = ExportDirectory(scratch_path, directory.run)
         self._checkpoint: _Checkpoint = [
@@ -112,6 +110,16 @@ class Recomputation:
         ]
         # By log index: `_checkpoint`, and those of its round's retained commits.
         self._checkpoints = {INITIAL_COMMIT_INDEX: self._checkpoint}
+
+    def set_amendments(self, amendments: Amendments) -> None:
+        known_count = len(list_added_specs(self.exclusions.training))
+        self.exclusions, specs = amendments, list_added_specs(amendments.training)
+        for dataset in self._directory.stored_dataset.open_added(specs)[known_count:]:
+            self._verify_shards(dataset)
+
+    def _verify_shards(self, dataset: ShardedDataset) -> None:
+        for shard_index in range(dataset.layout.shard_count):
+            self._window.submit_task(dataset.verify_shard, shard_index)
 
     @property
     def latest_stripes(self) -> Callable[[], list[StripeState]]:

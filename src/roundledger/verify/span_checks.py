@@ -122,7 +122,7 @@ class SpanChecker:
                 case spans.VerdictLogged(log_index, verdict, party_keys):
                     self._check_verdict(log_index, verdict, party_keys)
                 case spans.DataExcluded(exclusions):
-                    self.recomputation.exclusions = exclusions
+                    self.recomputation.set_amendments(exclusions)
                 case spans.EquivocationLogged():
                     self.counts["equivocation_proofs"] += 1
                 case spans.FinalSlotClaimed():

@@ -1,7 +1,13 @@
 """The rules for changing what the slots of later rounds compute."""
 
-from roundledger.protocol.amendments import LOCAL_STEPS, MAX_TRAINING_AMENDMENTS, TrainingAmendment
+from roundledger.protocol.amendments import (
+    LOCAL_STEPS,
+    MAX_TRAINING_AMENDMENTS,
+    TrainingAmendment,
+    TrainingChange,
+)
 from roundledger.protocol.orders import AmendTraining
+from tests.oracle.frozen.added_data import check_added_dataset
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
 
@@ -16,9 +22,11 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
     program = state.manifest.recipe.program
     if action.change.is_upper or action.change.upper_step_factor:
         raise RejectedCommandError("an order cannot set a level")
-    if not action.change.local_steps:
+    if action.change == TrainingChange():
         raise RejectedCommandError("the order changes nothing")
-    if LOCAL_STEPS not in program.settings:
+    if action.change.dataset:
+        check_added_dataset(state, action.change.dataset)
+    if action.change.local_steps and LOCAL_STEPS not in program.settings:
         raise RejectedCommandError(f"program {program.name!r} has no setting {LOCAL_STEPS!r}")
     count = sum(isinstance(item.body.action, AmendTraining) for item in state.orders)
     if count >= MAX_TRAINING_AMENDMENTS:

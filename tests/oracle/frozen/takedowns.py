@@ -1,7 +1,10 @@
 """The rules for excluding chunks of the dataset, and for removing their bytes."""
 
 from collections.abc import Iterable
+from itertools import starmap
 
+from roundledger.protocol.added_data import get_chunk_indexes
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.takedowns import (
@@ -27,10 +30,13 @@ def check_exclusion(state: LedgerState, action: ExcludeData) -> None:
         [chunk_count, *(item.offset // recipe.dataset.chunk_bytes for item in recipe.files)]
     )
     merged = merge_exclusions(exclusions)
-    if not action.ranges or max(merged[-1].stop, action.training_chunk_count) > limit:
+    added = enumerate(list_added_specs(state.training_amendments), 1)
+    spans = [range(limit), *starmap(get_chunk_indexes, added)]
+    is_valid = all(any(i.start in span and i.stop - 1 in span for span in spans) for i in merged)
+    if not (action.ranges and is_valid) or action.training_chunk_count > limit:
         raise RejectedCommandError(
             f"an exclusion must name chunks below {limit}, where the dataset ends "
-            "or the model's files begin"
+            "or the model's files begin, or chunks of an added dataset"
         )
     if sum(len(item.ranges) for item in exclusions) > MAX_EXCLUDED_RANGES:
         raise RejectedCommandError(f"a run can exclude at most {MAX_EXCLUDED_RANGES} ranges")

@@ -38,7 +38,8 @@ def check_rederived_rounds(
         for attempt in commits[number]:
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
     recipe, terms = timeline.run.manifest.recipe, timeline.states[-1].terms
-    run = SequentialRun(recipe, export.read_dataset(), initial_states=_read_initial_states(export))
+    dataset = export.join_added(export.read_dataset(), terms.training)
+    run = SequentialRun(recipe, dataset, initial_states=_read_initial_states(export))
     run.amendments = terms.amendments
     runs: _Runs = {timeline.lineage[0]: run}
     with ThreadPoolExecutor(count_usable_cores()) as pool:

@@ -34,6 +34,7 @@ from roundledger.training.decoder.operations import (
     apply_operation,
 )
 from roundledger.training.graph import Operation, OperationContext, Shape, Step, Value, ValueType
+from roundledger.training.mixing import DataMix
 from roundledger.training.program import (
     Program,
     Setting,
@@ -134,14 +135,22 @@ class DecoderProgram(Program):
     def select_windows(self, step_index: int, round_number: int, host_index: int) -> list[range]:
         """Return the windows of one step. Shards partition the offsets at which windows start."""
         shard_count, batch_size = self.settings["shard_count"], self.dimensions.batch_size
-        offset_count = self._training_bytes - self._window_bytes + 1
-        shard_index = host_index % shard_count
-        shard_start = shard_index * offset_count // shard_count
-        shard_size = max(1, (shard_index + 1) * offset_count // shard_count - shard_start)
+        shard_index, windows = host_index % shard_count, []
         key = encode((self.recipe.seed, round_number, host_index, step_index))
         stream = create_hasher("decoder-windows").update(key).digest(8 * batch_size)
-        offsets = (shard_start + draw % shard_size for (draw,) in struct.iter_unpack("<Q", stream))
-        return [range(offset, offset + self._window_bytes) for offset in offsets]
+        for (draw,) in struct.iter_unpack("<Q", stream):
+            sample = self._mix.locate_sample(draw)
+            offsets = sample.byte_offsets or range(self._training_bytes)
+            offset_count = len(offsets) - self._window_bytes + 1
+            shard_start = shard_index * offset_count // shard_count
+            shard_size = max(1, (shard_index + 1) * offset_count // shard_count - shard_start)
+            offset = offsets[shard_start + sample.position % shard_size]
+            windows.append(range(offset, offset + self._window_bytes))
+        return windows
+
+    @cached_property
+    def _mix(self) -> DataMix:
+        return DataMix(self.training, self._window_bytes)
 
     def get_held_out_ranges(self) -> list[range]:
         stop = self.recipe.dataset.byte_count - self._window_bytes + 1

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, ClassVar
 
 import numpy as np
@@ -32,6 +32,7 @@ from roundledger.training.llama.windows import (
     select_held_out_windows,
     select_windows,
 )
+from roundledger.training.mixing import DataMix
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 from roundledger.training.program import MemoryNeeds, Program, Setting, Settings
 from roundledger.training.step_trace import estimate_trace_bytes
@@ -208,7 +209,17 @@ class LlamaProgram(Program):
 
     def _select_windows(self, step_index: int, round_number: int, host_index: int) -> list[range]:
         position = step_index, round_number, host_index, self.count_earlier_steps(round_number)
-        return select_windows(self.dimensions, self.recipe.seed, *position)
+        return select_windows(self.dimensions, self.recipe.seed, *position, mix=self._mix)
+
+    @cached_property
+    def _mix(self) -> DataMix:
+        dimensions = self.dimensions
+        window_count = dimensions.slot_count * dimensions.batch_size
+        return DataMix(
+            self.training,
+            (dimensions.context_length + 1) * dimensions.token_bytes,
+            lambda round_number: self.count_earlier_steps(round_number) * window_count,
+        )
 
     def _add_token_operations(self, tracer: Tracer, step_index: int) -> list[Symbol]:
         """Return the columns of input and of target tokens. They are too small to need tiles."""

@@ -4,9 +4,11 @@ import numpy as np
 
 from roundledger.protocol.digests import hash_values
 from roundledger.training.llama.dimensions import Dimensions
+from roundledger.training.mixing import DataMix
 from roundledger.training.values import Value
 
 _FEISTEL_ROUNDS = 4
+_NO_MIX = DataMix((), 0)
 
 
 def permute_index(key: tuple[int, ...], index: int, count: int) -> int:
@@ -28,6 +30,7 @@ def select_windows(
     round_number: int,
     host_index: int,
     earlier_step_count: int | None = None,
+    mix: DataMix = _NO_MIX,
 ) -> list[range]:
     """Return the byte ranges of one step.
 
@@ -35,7 +38,6 @@ def select_windows(
     absent host misses different windows every time. Hosts beyond `slot_count` have their own.
     `earlier_step_count` is a host's steps in the earlier rounds, if `local_steps` has changed.
     """
-    window_count = (dimensions.training_tokens - 1) // dimensions.context_length
     group_index, slot_index = divmod(host_index, dimensions.slot_count)
     if earlier_step_count is None:
         earlier_step_count = (round_number - 1) * dimensions.local_steps
@@ -43,9 +45,16 @@ def select_windows(
     start = (first_step + step_index) * dimensions.batch_size
     windows = []
     for position in range(start, start + dimensions.batch_size):
-        pass_index, index = divmod(position, window_count)
-        index = permute_index((seed, group_index, pass_index), index, window_count)
-        windows.append(_get_byte_range(dimensions, index * dimensions.context_length))
+        sample = mix.locate_sample(position)
+        first_token = sample.byte_offsets.start // dimensions.token_bytes
+        token_count = len(sample.byte_offsets) // dimensions.token_bytes
+        window_count = (
+            (token_count or dimensions.training_tokens) - 1
+        ) // dimensions.context_length
+        pass_index, index = divmod(sample.position, window_count)
+        key = seed, group_index, pass_index, *filter(None, [sample.dataset_index])
+        index = permute_index(key, index, window_count)
+        windows.append(_get_byte_range(dimensions, first_token + index * dimensions.context_length))
     return windows
 
 
