@@ -60,15 +60,12 @@ class KnownExclusions:
         """Trust no earlier report. Without polls, nothing would show a restore."""
         self.is_contradicted, self._latest_report = self._can_exist, None
 
-    async def fetch_chunk_map(
-        self, session: Session, round_number: int, named_digest: Digest | None = None
-    ) -> ChunkMap:
-        """`named_digest` is the `exclusions_digest` of a header, which tells its level."""
+    async def fetch_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
         if self._can_exist:
             self.is_contradicted |= self.amendments.compute_digest() != self._digest
             if self.is_contradicted or round_number > self._confirmed_round:
                 await self._confirm_amendments(session, round_number)
-        return ChunkMap(self.amendments.select_named(round_number, named_digest), round_number)
+        return ChunkMap(self.amendments, round_number)
 
     async def predict_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
         """Assume that an uncontradicted list still holds. Sign only after `fetch_chunk_map`."""

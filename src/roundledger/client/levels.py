@@ -19,7 +19,7 @@ from roundledger.protocol.api.levels import (
 )
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.levels import CAPACITY_PER_AUDIT, MAX_CAPACITY, LevelReport
+from roundledger.protocol.levels import LevelReport, encode_capacity
 from roundledger.protocol.replies import RequestError, UnavailableError
 
 # A key rises if an upper slot takes at most the first share of the time that its transfers and the
@@ -148,12 +148,11 @@ class LevelSelector:
         return may_retry and upper_seconds <= share * available_seconds
 
     def _compute_capacity(self, own_seconds: float, upper_seconds: float) -> int:
-        """Below one audit per round, the ledger counts none."""
         if not (self._is_auditor and upper_seconds):
             return 0
         audit_count = (self._priorities.round_seconds - own_seconds) / upper_seconds
-        audit_count = min(audit_count, self._context.settings.max_audits_per_round or audit_count)
-        return min(MAX_CAPACITY, int(CAPACITY_PER_AUDIT * audit_count)) if audit_count >= 1 else 0
+        max_count = self._context.settings.max_audits_per_round
+        return encode_capacity(min(audit_count, max_count or audit_count))
 
     async def _send_report(self, report: LevelReport) -> None:
         request = LevelRequest(self._context.sign_statement(report))

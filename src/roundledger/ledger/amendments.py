@@ -41,8 +41,7 @@ def select_header_training(state: LedgerState, signed_header: SignedHeader) -> T
     """Return the training of a header's slot, at the level that its signature names."""
     if not state.training_amendments:
         return ()
-    round_number = signed_header.body.slot.round_number
-    return state.amendments.select_named(round_number, signed_header.exclusions_digest).training
+    return state.amendments.select_header(signed_header).training
 
 
 def names_slot_level(state: LedgerState, signed_header: SignedHeader) -> bool:

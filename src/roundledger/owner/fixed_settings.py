@@ -39,6 +39,8 @@ def _iterate_fixed_values(
         tuple(map(str, parse_witnesses(settings.witnesses))),
         manifest.extensions.witnesses,
     )
+    if not manifest.rules.allows_amendments:
+        yield "upper_step_factor", training.upper_step_factor, 1
     yield "seed", training.seed, recipe.seed
     yield "error_feedback", training.error_feedback, recipe.optimizer.error_feedback
     if training.rate_shift is not None:

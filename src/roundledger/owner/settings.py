@@ -5,6 +5,8 @@ from typing import Annotated, Literal, Self
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
+from roundledger.owner.work_levels import check_upper_level
+from roundledger.protocol.amendments import MAX_STEP_FACTOR
 from roundledger.protocol.beacon import DEFAULT_SEGMENT_COUNT, SEGMENT_LENGTH
 from roundledger.protocol.encoding import MAX_INTEGER, Label, Positive, Unsigned
 from roundledger.protocol.errors import ConfigurationError
@@ -153,6 +155,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # until the model saturates, which takes the decoder about 3,000 rounds.
     weight_decay: Rate = DEFAULT_WEIGHT_DECAY_PPM / MILLION
     schedule: ScheduleSettings = ScheduleSettings()
+    # Fast keys execute this multiple of local_steps. Above 1, it needs balanced or sampled updates.
+    upper_step_factor: Annotated[int, Meta(ge=1, le=MAX_STEP_FACTOR)] = 1
     # The program's own settings.
     program_settings: dict[Label, Unsigned] = field(default_factory=dict)
     # How hosts encode their updates. Default: int8, or above 20 million parameters balanced with
@@ -176,10 +180,9 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
             stripe_count=self.stripe_count,
             norm_cap=self.norm_cap,
         )
-        update_codec = delta_codec = CodecSpec()
+        update_codec, delta_codec = self.select_update_codec(recipe.parameter_count), CodecSpec()
         if recipe.parameter_count > LARGE_MODEL_PARAMETERS:
-            update_codec, delta_codec = LARGE_MODEL_UPDATE_CODEC, LARGE_MODEL_CODEC
-        update_codec = self.update_codec.build_spec() if self.update_codec else update_codec
+            delta_codec = LARGE_MODEL_CODEC
         delta_codec = self.delta_codec.build_spec() if self.delta_codec else delta_codec
         default_cap = SPREAD_NORM_CAP if update_codec.name.is_spread else recipe.norm_cap
         optimizer, schedule = (
@@ -199,6 +202,18 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
             weight_decay_ppm=round(self.weight_decay * MILLION),
             schedules=(schedule,),
         )
+
+    def select_update_codec(self, parameter_count: int) -> CodecSpec:
+        if self.update_codec:
+            return self.update_codec.build_spec()
+        return LARGE_MODEL_UPDATE_CODEC if parameter_count > LARGE_MODEL_PARAMETERS else CodecSpec()
+
+    def build_step_factor(self, recipe: Recipe) -> int:
+        """Return the manifest's value. Raise unless `recipe` allows the upper level."""
+        if self.upper_step_factor == 1:
+            return 0
+        check_upper_level(recipe, self.upper_step_factor)
+        return self.upper_step_factor
 
     def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
         if self.rate_shift is not None:

@@ -44,11 +44,13 @@ class _Slots(NamedTuple):
     # Of the executors that have not timed out. Without any, the finish is infinite.
     executor_counts: Integers
     finishes_ms: Floats
+    work_factors: Integers
 
 
 class SubstitutePlanner:
     def __init__(self, state: LedgerState) -> None:
         self._state = state
+        # Per lower slot.
         self._durations_ms = SampleWindows(MEASURED_SLOT_COUNT)
         # Those whose latest appointment timed out.
         self._timed_out: set[ParticipantIndex] = set()
@@ -68,9 +70,8 @@ class SubstitutePlanner:
             round_ = state.rounds[item.round_number]
             starts_ms[offset] = _get_start_ms(round_, item.host_index, item.executor_index)
             self._timed_out.discard(item.executor_index)
-        self._durations_ms.add_samples(
-            items["executor"].astype(np.int64), state.time_ms - starts_ms
-        )
+        durations_ms = (state.time_ms - starts_ms) // items["work_factor"]
+        self._durations_ms.add_samples(items["executor"].astype(np.int64), durations_ms)
 
     def list_incomplete_rounds(self) -> list[Round]:
         rounds = self._state.open_rounds
@@ -116,15 +117,16 @@ class SubstitutePlanner:
         turns = np.arange(len(offsets)) - (counts.cumsum() - counts)[offsets] + is_hedge
         # The candidate of each request must finish before this ledger time.
         limits_ms = np.where(is_hedge, np.inf, slots.finishes_ms[offsets])
-        order = np.lexsort((-limits_ms, turns))
-        columns = slots.host_indexes[offsets], has_executor[offsets], limits_ms
+        # The fastest candidates come first, so they take the upper slots.
+        order = np.lexsort((-limits_ms, -(factors := slots.work_factors[offsets]), turns))
+        columns = slots.host_indexes[offsets], has_executor[offsets], limits_ms, factors
         requests = zip(*(column[order].tolist() for column in columns), strict=True)
         for index, is_last_resort, timeout_ms in self._rank_candidates(round_, idle_indexes):
             # A substitute that gains no time takes capacity from the audits.
             if time_ms + DEADLINE_ATTEMPT_COUNT * timeout_ms < min_seal_ms:
                 return
-            min_limit_ms = max(min_seal_ms, time_ms + timeout_ms + 1)
-            for host_index, is_executed, limit_ms in requests:
+            for host_index, is_executed, limit_ms, factor in requests:
+                min_limit_ms = max(min_seal_ms, time_ms + factor * timeout_ms + 1)
                 if limit_ms >= min_limit_ms and not (is_last_resort and is_executed):
                     yield Appointment(host_index, index)
                     break
@@ -151,7 +153,10 @@ class SubstitutePlanner:
             (own, np.array(appointed, np.int64).reshape(-1, 3).T)
         )
         is_own, index_list = np.arange(len(offsets)) < len(hosts), indexes.tolist()
-        durations_ms, timeouts_ms = self._estimate_times_ms(index_list)
+        factors = np.fromiter(map(round_.get_work_factor, hosts), np.int64)
+        durations_ms, timeouts_ms = (
+            times_ms * factors[offsets] for times_ms in self._estimate_times_ms(index_list)
+        )
         max_waits_ms = np.minimum(timeouts_ms, state.policy.substitute_timeout_ms)
         ends_ms = starts_ms + np.where(is_own, max_waits_ms, timeouts_ms)
         is_awaited = np.fromiter(map(live_indexes.__contains__, index_list), bool)
@@ -165,7 +170,7 @@ class SubstitutePlanner:
         counts = (
             np.bincount(offsets[mask], minlength=len(hosts)) for mask in (~is_own, is_working)
         )
-        slots = _Slots(indexes[is_own], next(counts), next(counts), finishes_ms)
+        slots = _Slots(indexes[is_own], next(counts), next(counts), finishes_ms, factors)
         if self._is_congested(round_, time_ms, int(is_late[is_own].sum())):
             return _Slots._make(column[~is_late[is_own]] for column in slots)
         self._timed_out.update(indexes[is_late & ~is_own].tolist())
@@ -179,7 +184,7 @@ class SubstitutePlanner:
         return is_widespread and time_ms < round_.opened_ms + max_wait_ms
 
     def _estimate_times_ms(self, indexes: list[ParticipantIndex]) -> tuple[Integers, Integers]:
-        """Return each one's usual duration, or 0 if it has none, and its timeout."""
+        """Return, for a lower slot, each one's usual duration, or else 0, and its timeout."""
         rows = self._state.table.find_participants(indexes)
         is_measured = self._durations_ms.count_samples(rows) > 0
         durations_ms = np.where(is_measured, self._durations_ms.compute_medians(rows), 0)

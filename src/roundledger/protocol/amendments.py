@@ -5,6 +5,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from roundledger.protocol.added_data import AddedDataset, AddedSpecs
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
@@ -15,6 +16,7 @@ LOCAL_STEPS = "local_steps"
 # Every participant holds them.
 MAX_TRAINING_AMENDMENTS = 1024
 MAX_STEP_FACTOR = 16
+StepFactor = Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_FACTOR)]
 
 
 class TrainingChange(NamedRecord, frozen=True, kw_only=True):
@@ -25,7 +27,7 @@ class TrainingChange(NamedRecord, frozen=True, kw_only=True):
     is_upper: bool = False
     local_steps: Unsigned = 0
     # A slot of the upper level has this multiple of `local_steps`. 1: there is one level.
-    upper_step_factor: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_FACTOR)] = 0
+    upper_step_factor: StepFactor = 0
 
 
 class TrainingAmendment(NamedRecord, frozen=True, kw_only=True):
@@ -125,6 +127,9 @@ class Amendments(Record, frozen=True):
         upper = self.select_level(round_number, is_upper=True)
         is_upper = UPPER_LEVEL in upper.training[-1:] and named_digest == upper.compute_digest()
         return upper if is_upper else self.select_round(round_number)
+
+    def select_header(self, header: SignedHeader) -> "Amendments":
+        return self.select_named(header.body.slot.round_number, header.exclusions_digest)
 
     def compute_digest(self) -> Digest:
         if not self.training:

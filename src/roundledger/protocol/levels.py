@@ -13,6 +13,11 @@ CAPACITY_PER_AUDIT = 1000
 MAX_CAPACITY = 10**6 * CAPACITY_PER_AUDIT
 
 
+def encode_capacity(audit_count: float) -> int:
+    """Below one audit per round, the ledger counts none."""
+    return int(min(MAX_CAPACITY, CAPACITY_PER_AUDIT * audit_count)) if audit_count >= 1 else 0
+
+
 class LevelReport(NamedStatement, frozen=True, kw_only=True):
     """What a key's device can do. It applies to the rounds that have never opened."""
 

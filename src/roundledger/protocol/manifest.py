@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, ClassVar, TypeAlias, cast
 
 import msgspec
 
+from roundledger.protocol.amendments import StepFactor, Training, TrainingAmendment, TrainingChange
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
@@ -120,6 +121,8 @@ class ManifestExtensions(NamedRecord, frozen=True, kw_only=True):
 
     # `device_test.compute_test_digests` on the owner's CPU. Nobody signs with other ones.
     self_test_digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=16)] = ()
+    # As in `TrainingChange`, from round 1 on.
+    upper_step_factor: StepFactor = 0
     # Those of which a downstream user can require a majority.
     witnesses: WitnessTexts = ()
 
@@ -180,6 +183,12 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
     @property
     def extensions(self) -> ManifestExtensions:
         return ManifestExtensions()
+
+    @property
+    def initial_training(self) -> Training:
+        """The ledger's list of amendments starts with these."""
+        change = TrainingChange(upper_step_factor=self.extensions.upper_step_factor)
+        return (TrainingAmendment(change=change, first_round=1),) * bool(change.upper_step_factor)
 
     @property
     def has_stored_weights(self) -> bool:

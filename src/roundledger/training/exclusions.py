@@ -9,6 +9,7 @@ from itertools import accumulate
 
 from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, list_added_specs
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.takedowns import (
     ChunkRange,
@@ -39,6 +40,11 @@ class ChunkMap:
         self._kept_counts = [
             item.start - count for item, count in zip(ranges, self._excluded_counts, strict=False)
         ]
+
+    def select_named(self, round_number: int, named_digest: Digest | None) -> "ChunkMap":
+        """Return the map of a slot whose header has `named_digest` as its `exclusions_digest`."""
+        amendments = self.amendments.select_named(round_number, named_digest)
+        return self if amendments == self.amendments else ChunkMap(amendments, round_number)
 
     def map_index(self, chunk_index: int) -> int:
         if not self._is_excluded(chunk_index):

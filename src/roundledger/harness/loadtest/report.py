@@ -25,6 +25,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
+from roundledger.protocol.progress import get_local_steps
 
 MAX_LISTED_VIOLATIONS = 100
 # As a share of a round's length, or of its due slots.
@@ -204,8 +205,11 @@ def _compute_useful_share(observed: Observations, round_rate: float) -> float | 
         for _, indexes in observed.plan.list_groups()
         for index in indexes
     )
-    final_count = sum(len(final.contributions) for final in observed.final_rounds)
-    return round(round_rate * final_count / capacity, 4) if capacity else None
+    state = observed.state
+    work: float = sum(len(final.contributions) for final in observed.final_rounds)
+    if state.manifest.initial_training:  # A scenario gives the time of a lower slot.
+        work = state.lineage_local_step_count / get_local_steps(state.manifest.recipe, (), 1)
+    return round(round_rate * work / capacity, 4) if capacity else None
 
 
 def _compute_round_rate(observed: Observations, commit_times: dict[int, float]) -> float:

@@ -52,6 +52,8 @@ class AuditForecast(Struct, frozen=True):
     ledger_bytes_per_round: int
     # The setting that keeps `pace` below MIN_FULL_PACE, or None.
     pace_limit: str | None
+    # The mean cost of a contribution, in lower slots.
+    work_factor: float = 1
 
 
 def forecast_audits(
@@ -110,6 +112,9 @@ def forecast_audits(
         timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
         persistent_fakes_finalized=_estimate_persistent_count(trace, measured_rounds),
         ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
+        work_factor=sum(round_.work for round_ in rounds) / len(contributions)
+        if workload.upper_step_factor > 1
+        else 1,
     )
 
 

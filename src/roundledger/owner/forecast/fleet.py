@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from statistics import fmean
 
+from roundledger.client.levels import RISE_SHARE
+from roundledger.client.priorities import DEADLINE_MARGIN_ROUND_FRACTION
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.errors import ConfigurationError
 
@@ -14,6 +16,8 @@ MAX_MODELLED_HOSTS = 600
 # In round lengths: the compute times of five equally large classes of volunteers.
 MIXED_DUTIES = (0.19, 0.26, 0.36, 0.49, 0.68)
 MIN_DUTY, MAX_DUTY = 0.001, 0.85
+# A host whose transfers take no time chooses the upper level up to this time of an upper slot.
+MAX_UPPER_DUTY = RISE_SHARE * (1 - DEADLINE_MARGIN_ROUND_FRACTION)
 
 
 @dataclass(frozen=True)
@@ -24,10 +28,13 @@ class Workload:
     auditor_count: int = 0
     # The chance that a host misses a round.
     dropout_rate: float = 0
-    # The time for one contribution, in round lengths, of each equally large class of hosts.
+    # The time for one lower slot, in round lengths, of each equally large class of hosts.
     duties: tuple[float, ...] = MIXED_DUTIES
     # The share of the hosts that audit in their idle time.
     auditing_share: float = 0
+    upper_step_factor: int = 1
+    # As `MAX_UPPER_DUTY`, less the transfers.
+    max_upper_duty: float = MAX_UPPER_DUTY
 
     def __post_init__(self) -> None:
         has_auditors = bool(self.audits_per_round or self.auditor_count or not self.auditing_share)
@@ -57,7 +64,7 @@ class Workload:
         return self.host_count * (1 - self.dropout_rate)
 
     def estimate_capacity(self) -> float:
-        """Return the executions that the machines which are online could run in one round."""
+        """Return the lower slots that the machines which are online could run in one round."""
         host_capacity = fmean(1 / duty for duty in self.duties)
         return self.contribution_count * host_capacity + self.audits_per_round
 
@@ -71,9 +78,10 @@ class Machine:
     index: int
     is_host: bool
     is_auditor: bool
-    # The time for one execution: its median, and its value in the current round.
+    # The time for one lower slot: its median, and its value in the current round.
     median_ms: float
     execution_ms: float
+    upper_step_factor: int = 1
     offline_end_ms: int = 0
     # The round of its unfinished slot, the work left on it, and when it must be done.
     slot_round: int = 0
@@ -98,7 +106,9 @@ class Machine:
                     self.slot_round = 0
                 continue
             done_ms = self.progress_ms.pop(task.contribution_id, 0)
-            start_ms += max(0, self.execution_ms - done_ms)
+            # In the model, only the signature of an upper slot's header names amendments.
+            work_factor = self.upper_step_factor if task.header.exclusions_digest else 1
+            start_ms += max(0, work_factor * self.execution_ms - done_ms)
             if start_ms <= end_ms:
                 yield self.tasks.pop(0)
             else:

@@ -42,6 +42,8 @@ class TracedContribution:
 class TracedRound:
     commit_ms: int = 0
     final_ms: int = 0
+    # In lower slots.
+    work: int = 0
     # The size of the whole ledger at `final_ms`.
     ledger_bytes: int = 0
     # For each of its passes: how many committed rounds a conviction would have abandoned.
@@ -96,6 +98,7 @@ class LedgerModel(FleetSimulation):
     def close_round(self, round_: Round) -> None:
         super().close_round(round_)
         self._rounds[round_.round_number].commit_ms = self.time_ms
+        self._rounds[round_.round_number].work = round_.count_work()
         if pace_limit := find_pace_limit(self.state, self.time_ms):
             self.pace_limits[pace_limit] += 1
 

@@ -5,11 +5,14 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
+from roundledger.client.levels import RISE_SHARE
 from roundledger.owner.forecast.audits import MIN_FULL_PACE, AuditForecast
-from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.fleet import MAX_UPPER_DUTY, Workload
 from roundledger.owner.forecast.resources import ResourceForecast
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.layout import get_delta_bytes, get_update_bytes
 
 BYTES_PER_MBIT = 1e6 / 8
 # The time per contribution in runs of 6,000 hosts, with a small sample and with full audits.
@@ -35,6 +38,16 @@ class Links:
         """Return the time until all participants have `byte_count` bytes."""
         mbit = min(self.downlink_mbit, self.server_mbit / participant_count)
         return byte_count / BYTES_PER_MBIT / mbit
+
+
+def compute_max_duty(settings: RunSettings, recipe: Recipe, links: Links) -> float:
+    """Return the longest upper slot that a host chooses, in round lengths."""
+    stripe_indexes = range(recipe.stripe_count)
+    transfer_seconds = (
+        sum(get_delta_bytes(recipe, index) for index in stripe_indexes) / links.downlink_mbit
+        + sum(get_update_bytes(recipe, index) for index in stripe_indexes) / links.uplink_mbit
+    ) / BYTES_PER_MBIT
+    return MAX_UPPER_DUTY - RISE_SHARE * transfer_seconds / settings.rounds.round_seconds
 
 
 class PaceLimit(Struct, frozen=True):

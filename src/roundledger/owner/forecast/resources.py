@@ -72,7 +72,7 @@ def _estimate_archived_sum_bytes(
 
 
 def forecast_resources(
-    settings: RunSettings, workload: Workload, recipe: Recipe | None = None
+    settings: RunSettings, workload: Workload, recipe: Recipe | None = None, work_factor: float = 1
 ) -> ResourceForecast:
     recipe = recipe or settings.training.build_recipe()
     stripe_sizes = [len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count)]
@@ -94,7 +94,7 @@ def forecast_resources(
         stored_bytes.update(dict.fromkeys(group, round(rounds_per_day * round_bytes)))
     sum_bytes = _estimate_archived_sum_bytes(settings, recipe, contribution_count)
     step_tokens = count_step_tokens(recipe)
-    step_count = contribution_count * recipe.program.settings.get(LOCAL_STEPS, 1)
+    step_count = contribution_count * work_factor * recipe.program.settings.get(LOCAL_STEPS, 1)
     weights_bytes = WEIGHT_BYTES * recipe.parameter_count
     has_mirror = bool(settings.nodes.aggregator.mirror)
     fleet_bytes = download_bytes * workload.participant_count

@@ -30,7 +30,16 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.manifest import Manifest, ManifestV2, Policy, PolicyV2, Run
+from roundledger.protocol.levels import LevelReport, RecordLevel, encode_capacity
+from roundledger.protocol.manifest import (
+    Manifest,
+    ManifestExtensions,
+    ManifestV2,
+    Policy,
+    PolicyV2,
+    Run,
+    add_extensions,
+)
 from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import build_recipe
 
@@ -85,7 +94,8 @@ class FleetSimulation:
             self.planner.add_presence(
                 Presence(ParticipantIndex(index), min(capacity, MAX_AUDIT_CAPACITY), False)
             )
-        self.machines.append(Machine(index, is_host, is_auditor, execution_ms, execution_ms))
+        times = execution_ms, execution_ms, self.workload.upper_step_factor
+        self.machines.append(Machine(index, is_host, is_auditor, *times))
         return self.machines[-1]
 
     def run_rounds(self, final_round: int) -> None:
@@ -115,7 +125,24 @@ class FleetSimulation:
 
     def build_header(self, round_: Round, host_index: ParticipantIndex) -> SignedHeader:
         slot = Slot(round_.round_number, round_.base_digest, host_index)
-        return Signed(Header(slot, host_index, DIGEST, DIGEST), SIGNATURE)
+        level = round_.upper_level
+        suffix = level.named_digest if level and host_index in level.host_indexes else b""
+        return Signed(Header(slot, host_index, DIGEST, DIGEST), SIGNATURE + suffix)
+
+    def report_levels(self) -> None:
+        """Each machine reports once, from its median speed."""
+        state, step_factor = self.state, self.workload.upper_step_factor
+        for machine in self.machines:
+            upper_duty = step_factor * machine.median_ms / state.policy.round_ms
+            is_upper = machine.is_host and upper_duty <= self.workload.max_upper_duty
+            audit_count = 1 / upper_duty - (1 if is_upper else machine.is_host / step_factor)
+            report = LevelReport(
+                audit_capacity=encode_capacity(audit_count * machine.is_auditor),
+                is_upper=is_upper,
+                participant_index=ParticipantIndex(machine.index),
+                round_number=state.last_opened_round,
+            )
+            self.apply_command(RecordLevel(Signed(report, SIGNATURE)))
 
     def answer_audit(
         self, auditor_index: ParticipantIndex, task: AuditTask
@@ -142,11 +169,15 @@ class FleetSimulation:
             if self.random.random() < self.workload.dropout_rate and not is_needed:
                 machine.offline_end_ms = round_.deadline_ms
             else:
-                machine.slot_round, machine.slot_work_ms = round_.round_number, machine.execution_ms
+                work_factor = round_.get_work_factor(ParticipantIndex(machine.index))
+                machine.slot_round = round_.round_number
+                machine.slot_work_ms = work_factor * machine.execution_ms
+                planned_ms = COMPUTE_MARGIN * work_factor * machine.median_ms
                 due_ms = round_.opened_ms + DUE_SHARE * self.state.policy.round_ms
-                yield_end_ms = round_.opened_ms + COMPUTE_MARGIN * machine.median_ms
-                start_ms = min(yield_end_ms, due_ms - COMPUTE_MARGIN * machine.median_ms)
-                machine.slot_due_ms = start_ms + machine.execution_ms
+                start_ms = min(round_.opened_ms + planned_ms, due_ms - planned_ms)
+                machine.slot_due_ms = start_ms + machine.slot_work_ms
+        if round_.upper_level and round_.round_number == 1:
+            self.report_levels()
 
     def close_round(self, round_: Round) -> None:
         self.apply_command(entries.Seal(round_.open_index))
@@ -183,6 +214,8 @@ class FleetSimulation:
                 seal_when_complete=False,
             ),
         )
+        if isinstance(manifest, ManifestV2) and (factor := self.workload.upper_step_factor) > 1:
+            manifest = add_extensions(manifest, ManifestExtensions(upper_step_factor=factor))
         return Run(DIGEST, Signed(manifest, SIGNATURE))
 
     def _advance_rounds(self) -> None:
