@@ -1,4 +1,4 @@
-# Files outside the data directory ended an aggregator (N48, N57)
+# Files outside the data directory ended an aggregator
 
 **Found** by independent tests of files, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# Clients ignored `amend timing` (N37)
+# Clients ignored `amend timing`
 
 **Found** by reading, after an independent test of orders had shown the same mistake in the leader.
 

@@ -1,4 +1,4 @@
-# The leader and the referee ignored `amend timing` (part of N37)
+# The leader and the referee ignored `amend timing`
 
 **Found by** an independent test of the owner's orders, by a model that had not written the code.
 

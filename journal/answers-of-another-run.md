@@ -1,4 +1,4 @@
-# Clients believed another run, and exited at another role (N24)
+# Clients believed another run, and exited at another role
 
 **Found** by independent tests of volunteers, orders and recovery, by models that had not written the
 code. After a successor moved to the old ports, an open `Connection` returned its rounds and
@@ -21,14 +21,14 @@ not hold it.
 
 **Tests.** `tests/network/test_wrong_nodes.py` and `tests/client/test_departures.py`.
 
-## Silent old URLs (N47)
+## Silent old URLs
 
 A volunteer preferred its invite's URL of a moved replica, and switched only after a failed attempt.
 At a silent address each attempt was cancelled by the next round first, so it never switched. Now a
 cancelled call also switches if that URL has never answered, and a start prefers the published URLs if
 one of them served the manifest.
 
-## A malformed URL of a referee (N16)
+## A malformed URL of a referee
 
 One logged `add_referee` with port 65537 made every client fail at its start. Clients now skip
 malformed published URLs, and `normalize_url` also refuses host names that made the HTTP client raise.

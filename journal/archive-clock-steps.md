@@ -1,4 +1,4 @@
-# Several short clock steps ended the wait for the archive (K3)
+# Several short clock steps ended the wait for the archive
 
 **Found** by the simulator for one step, after which the promise was narrowed instead of the code being fixed.
 

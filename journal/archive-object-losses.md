@@ -1,4 +1,4 @@
-# One bad object, or a rate limit, stopped the archive's repair (N6, N40)
+# One bad object, or a rate limit, stopped the archive's repair
 
 **Found** by an independent test of storage, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# The archive lost two missed fakes (rest of K4)
+# The archive lost two missed fakes
 
 The README listed this. A [parity](archived-round-parities.md) restores one update. A round could never be replayed if the archive lost two missed
 fakes, one in a round without a parity, or the sum of a pruned round with two readers of removed data.

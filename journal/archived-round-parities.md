@@ -1,4 +1,4 @@
-# The archive lost a missed fake (rest of K4)
+# The archive lost a missed fake
 
 The documents admitted this. If the archive lost a block after every member had deleted its copy, honest updates were re-executed, but a
 fake that the audits had missed was gone, and its round could never be replayed.

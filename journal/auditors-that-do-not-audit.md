@@ -1,8 +1,8 @@
-# Auditors that do not audit, and keys that get no audits (K18, C11, N58)
+# Auditors that do not audit, and keys that get no audits
 
-**Found by** independent tests of a run's life cycle and of keys, by models that had not written the code. K18 was a documented wait.
+**Found by** independent tests of a run's life cycle and of keys, by models that had not written the code. One of the waits was documented.
 
-## Finality stopped for good (K18)
+## Finality stopped for good
 
 **Symptom.** Every volunteer ran `join --no-audit` with a default invite. No round was final after 100 round lengths.
 
@@ -23,7 +23,7 @@ leader continues from the last logged time.
 **Cost.** Such a run still waits 40 round lengths once, and then goes at the referee's pace. Audits are the last of the referee's
 required jobs, so disputes wait no longer.
 
-## `audit` with a default invite got no audits (N58)
+## `audit` with a default invite got no audits
 
 **Symptom.** Two such auditors passed 0 and 58 audits in 34 rounds.
 

@@ -1,6 +1,6 @@
-# Wrong counts in certificates (N30, K12)
+# Wrong counts in certificates
 
-**Found by** an independent test of open leads, by a model that had not written the code. K12 had first shown in one of 200
+**Found by** an independent test of open leads, by a model that had not written the code. One wrong count had first shown in one of 200
 simulator seeds, and the history checker had been given a range to accept it.
 
 | Symptom | Cause | Under [revision 1](ledger-revisions.md) |

@@ -1,4 +1,4 @@
-# The expiry warning came late (N40)
+# The expiry warning came late
 
 Found by an independent test of recovery, by a model that had not written the code. A certificate with 10 of 45 days left
 had no `certificate_expiry`, although the documents promise it 14 days ahead. The code also required the last sixth of the

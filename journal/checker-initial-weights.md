@@ -1,4 +1,4 @@
-# `loadtest` reported a false violation for a pretrained model (N39)
+# `loadtest` reported a false violation for a pretrained model
 
 Found by an independent test of models, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# A replaced aggregator called itself complete too early (N3)
+# A replaced aggregator called itself complete too early
 
 **Found** by independent tests of storage and of recovery, by models that had not written the code. Three members were
 replaced by the documented rule while they held 8%, 8% and 0% of the non-final rounds, and finality stopped for good.

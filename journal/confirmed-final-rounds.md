@@ -1,4 +1,4 @@
-# One replica's wrong history stayed in a healthy aggregator (K2)
+# One replica's wrong history stayed in a healthy aggregator
 
 **Found** by the simulator with one wrong value. The first fix compared only the latest final round with the aggregator's own state.
 

@@ -1,4 +1,4 @@
-# A leader with a wrong state revealed a secret early (K1)
+# A leader with a wrong state revealed a secret early
 
 Found by the simulator, with one wrong value in a leader's memory (`wrong_cache` seed 12003034, and seed
 21601044). The documents admitted it.

@@ -1,4 +1,4 @@
-# A lying challenger escaped if its partner copied its result (part of K19)
+# A lying challenger escaped if its partner copied its result
 
 **Found by** reading; the documents admitted it for version 1 runs. By reading, an abandoned header of version 2 took the same path.
 

@@ -47,7 +47,7 @@ Rows 1 and 2 alternated on one idle machine with 32 cores, and rows 3 and 4 on a
 - **The lost slots come from [counting a fused call as one step](missed-rounds-of-fast-hosts.md).** One call computes four of this
   decoder's five steps, and no real device can leave it. The load test's paced device of df44774 could, so its figure was too good.
   A straggler now blocks its device four times as long, and a slow host cannot abandon its slot when a rollback restarts the round.
-- **The lost time comes mostly from the second execution (K6).** It delays a challenge by one execution, or until the auditor's own
+- **The lost time comes mostly from the second execution.** It delays a challenge by one execution, or until the auditor's own
   slot is computed. Without it, one transient error convicts an honest auditor, so it stays.
 - The median turnaround is 0.18 to 0.21 s in row 2, against 0.10 s in row 1, at 11% more CPU time. That was not isolated.
 

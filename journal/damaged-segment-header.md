@@ -1,4 +1,4 @@
-# A restart truncated a segment that had been repaired (N5)
+# A restart truncated a segment that had been repaired
 
 **Found** by an independent test of storage, by a model that had not written the code. One bit flipped in a record header of an open round's
 file, on each member in turn, and each healed before the next. After a restart all three dropped the whole round,

@@ -1,4 +1,4 @@
-# The dashboard misreported incidents (N41)
+# The dashboard misreported incidents
 
 **Found by** an independent test of the dashboard in Chromium, by a model that had not written the code.
 

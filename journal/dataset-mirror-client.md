@@ -1,4 +1,4 @@
-# The dataset mirror got passwords and chose what volunteers request (N10)
+# The dataset mirror got passwords and chose what volunteers request
 
 **Found** by independent tests of volunteers and of models, by models that had not written the code.
 With `dataset_url`, a volunteer sent its `.netrc` login to the mirror in plaintext, followed 103

@@ -1,4 +1,4 @@
-# The allowed releases of dependencies did not all work (N21)
+# The allowed releases of dependencies did not all work
 
 Found by independent tests of models and of orders, by models that had not written the code.
 

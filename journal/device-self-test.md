@@ -1,4 +1,4 @@
-# A GPU's self-test left most of a contribution unchecked (K8)
+# A GPU's self-test left most of a contribution unchecked
 
 **Found** by reading. `join` selects a GPU by itself. Its self-test compared only the first step of one
 layer with the CPU. Later steps, which read Adam's state, and the conversion to the update ran only at the

@@ -1,4 +1,4 @@
-# The referee and excluded data (the referee's half of N9 and K5)
+# The referee and excluded data
 
 **Found by** an independent test of open leads, by a model that had not written the code.
 

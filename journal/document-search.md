@@ -1,6 +1,6 @@
-# `--document` missed copies (N25), and successors trained on excluded data (K15)
+# `--document` missed copies, and successors trained on excluded data
 
-N25 was found by independent tests of models and of orders, by models that had not written the code. The documents admitted K15.
+The missed copies were found by independent tests of models and of orders, by models that had not written the code. The documents admitted the fault of successors.
 
 ## The search
 
@@ -12,7 +12,7 @@ N25 was found by independent tests of models and of orders, by models that had n
 
 `Tokenizer.decode` returns no offsets, and replaces a character that a chunk cuts. A table from each token to its bytes has
 neither problem. Spaces are left out on both sides, because tokenizers add a prefix space, and release 0.2.0 added one to each
-passage (N33). So a text that differs only in spaces is excluded too. At an erased edge, fewer than 8 matching bytes are taken
+passage. So a text that differs only in spaces is excluded too. At an erased edge, fewer than 8 matching bytes are taken
 for chance, since an exclusion cannot be undone; such a remnant stays.
 
 An independent test found that repeating an exclusion, as the upgrade asks, stopped at the first document that was wholly erased, and left
@@ -47,7 +47,7 @@ A later independent test found two regressions of these changes. `data remove` f
 only mirror; it now saves the fingerprints that it can get, also from `DIR/shards`. And the padding changed the dataset's root, so
 the parent's seed was no longer refused; for shards that check now compares the number of training tokens.
 
-## What remains of K15
+## What remains for successors
 
 - A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.
 - [Documents among other text, and `init --from`](excluded-documents.md) have their own entry.

@@ -1,4 +1,4 @@
-# One wrong value in the leader made a ledger fail its replay (K11)
+# One wrong value in the leader made a ledger fail its replay
 
 **Found by** the simulator: seed 5096 with `--feature wrong_cache --check-history`.
 

@@ -1,4 +1,4 @@
-# Clones of an honest key were convicted on a random slot (part of K7)
+# Clones of an honest key were convicted on a random slot
 
 **Found by** reading the documents against promise P7. A simulated cluster then reproduced it.
 

@@ -1,17 +1,17 @@
-# An aggregator dropped evidence of equivocation (N12, K9, N36)
+# An aggregator dropped evidence of equivocation
 
-**A pardoned key (N12).** An independent check of clients' histories, by a model that had not written the code, sent two headers for a
+**A pardoned key.** An independent check of clients' histories, by a model that had not written the code, sent two headers for a
 pardoned slot and then equivocated in a new round. The key was never convicted. The detector kept one proof per key, ignored the key's
 headers meanwhile, and deleted them all even if the ledger rejected the proof.
 
 It now keeps a proof per slot. After a read barrier it proposes only those that can convict, so a replayed pair logs nothing. It drops a
 convicted key's header only after a barrier that began later than its arrival, since its own state may lack a pardon.
 
-**An undecodable header (K9)** was known from reading. One wrong value in memory made the peers refuse a whole batch of forwarded headers, at
+**An undecodable header** was known from reading. One wrong value in memory made the peers refuse a whole batch of forwarded headers, at
 every retry. A final round that could not be read blocked later ones too. Each header now fails by itself, and after a failure the
 signatures are verified, and wrong headers dropped.
 
-**A stale `invalid` (N36).** The same check saw a paused aggregator answer "the executor is convicted" for an accepted upload of a pardoned
+**A stale `invalid`.** The same check saw a paused aggregator answer "the executor is convicted" for an accepted upload of a pardoned
 key. Pardons had made that state reversible, but no barrier preceded the refusal. One does now. A substitute's equivocation also passes one,
 since a pardoned substitute may fill its slot again. A host's does not: it never returns to that round, and the barrier only delayed the reply
 while the replicas were paused.

@@ -1,4 +1,4 @@
-# A successor trained on an excluded document (the rest of K15)
+# A successor trained on an excluded document
 
 **Found by** the [first fix](document-search.md), which left it as an expected failure.
 

@@ -1,4 +1,4 @@
-# One replica's short list of exclusions convicted volunteers (N9, K5)
+# One replica's short list of exclusions convicted volunteers
 
 **Found** by mutation testing as a lead, and shown by an independent test by a model that had not
 written the code: a proxy dropped the last exclusion from one replica's replies, and 2 of 7 unchanged

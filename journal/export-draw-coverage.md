@@ -1,4 +1,4 @@
-# Replay skipped the audit draws (N19)
+# Replay skipped the audit draws
 
 **Found by** an independent test of verification, by a model that had not written the code. `replay --reexecute` exited with 0 on a
 ledger with a false draw, having checked 0 of 40 draws.

@@ -1,4 +1,4 @@
-# `export` deleted other files through a link (N20)
+# `export` deleted other files through a link
 
 **Found by** an independent test of verification, by a model that had not written the code. An export whose `snapshots` was a
 link to a user's directory lost every `*.bin` there.

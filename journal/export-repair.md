@@ -1,4 +1,4 @@
-# A successful `export` did not replay (N38, and the export's part of N4)
+# A successful `export` did not replay
 
 **Found by** independent tests of verification, files and histories, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# `export` never ended at a mirror without the ledger's end (N51)
+# `export` never ended at a mirror without the ledger's end
 
 **Found by** an independent test of verification, by a model that had not written the code: 41,702 requests in 75 s.
 

@@ -1,4 +1,4 @@
-# `export` trusted its unsigned index (the rest of N38)
+# `export` trusted its unsigned index
 
 **Found by** an independent test of verification, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# Final fakes made the referee distrust itself (N13)
+# Final fakes made the referee distrust itself
 
 **Found by** an independent test of the ledger's rules, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# A test of body scheduling depended on CPU time (N22)
+# A test of body scheduling depended on CPU time
 
 **Found** by one run of `make test` on a loaded machine: in
 `test_long_bodies_arrive_in_a_bounded_number_of_parts_per_iteration`, 2 of 16 requests reached the handler.

@@ -1,4 +1,4 @@
-# A host that flushed subnormal floats was convicted (N35)
+# A host that flushed subnormal floats was convicted
 
 **Found** by an independent test of models, by a model that had not written the code. A script called
 `torch.set_flush_denormal(True)` and then `join_run`. The host passed its self-test, and was convicted in

@@ -1,4 +1,4 @@
-# Volunteers failed to follow a hand-over (N46, N31, N40, N48)
+# Volunteers failed to follow a hand-over
 
 **Found** by independent tests of volunteers, orders and files, by models that had not written the code.
 
@@ -9,9 +9,9 @@
 | A volunteer with the successor's plug-in release could not get past the old run | The self-test preceded the first poll | If the self-test fails and the run has been handed over, `join_run` follows. A complete run needs no reference check |
 | With both keys restored but not `*.successor`, `join` waited at the stopped old nodes; a damaged file ended every start | Only that file held the successor's invite | The successor's key file holds its invite. `*.successor` only chooses among several, and a damaged one is written again |
 | One replica's refusal of the claim ended `join` with "The run is complete" | `invalid` was final, and not printed | It takes two replicas, and is printed |
-| `audit --round` checked the successor's round and called the old run's fake correct (N31) | `join_run` always took the latest run, and the report named none | After a hand-over the command needs `--run`, and it always names the run |
-| "The run is in epoch 0, after a rollback" (N40) | The view kept the old run's values | They are reset for each run |
-| One flipped bit in `*.headers` ended every start (N48) | The error was not caught | It is reported, and the file is replaced as a missing one would be |
+| `audit --round` checked the successor's round and called the old run's fake correct | `join_run` always took the latest run, and the report named none | After a hand-over the command needs `--run`, and it always names the run |
+| "The run is in epoch 0, after a rollback" | The view kept the old run's values | They are reset for each run |
+| One flipped bit in `*.headers` ended every start | The error was not caught | It is reported, and the file is replaced as a missing one would be |
 
 For `audit --round`, defaulting to the invite's own run was the alternative. A script for release 0.2.0
 would then silently check another run than before, so the command refuses instead.

@@ -1,4 +1,4 @@
-# A fraud proof kept removed data (part of N26 and K15)
+# A fraud proof kept removed data
 
 **Found by** an independent test of open leads, by a model that had not written the code.
 

@@ -1,8 +1,8 @@
-# A lost group never recovered if the run once had a rollback (N42, N43, K22)
+# A lost group never recovered if the run once had a rollback
 
 **Found** by an independent test of storage, by a model that had not written the code.
 
-## Abandoned commits (N42)
+## Abandoned commits
 
 A selective rollback keeps later rounds on abandoned bases. After the loss of every disk, the referee needed those weights, but
 nothing derived an abandoned delta again, and the group stopped at that round.
@@ -18,14 +18,14 @@ derive and those that were just derived, and then the one whose failure is oldes
 
 **Tests.** `tests/aggregator/test_group_loss_after_rollback.py`.
 
-## Two lost fakes (N43)
+## Two lost fakes
 
 A member remembered one fake that re-execution cannot restore, so two evicted each other. On a run that had ended, the referee
 executed 40 slots per second and the ledger grew without end. Members now remember all of them, and ask once more after a
 restart. An advisory does not show that the update is false: a header can have an honest update and a false trace commitment, which the referee
 now returns while it convicts. Members look for a returned copy once per scrub interval. **Test.** `test_lost_fakes_are_reported_and_cost_no_further_executions`.
 
-## The paced referee (K22)
+## The paced referee
 
 `group-loss.toml` had timed out with referees at the hosts' pace, and was given instant ones. That was no hang: ten rounds of 550
 executions at 0.3 s are 1,650 s of work, against a stall timeout of 90 s. The scenario has its paced referees again, and a timeout

@@ -1,4 +1,4 @@
-# `hand-over` ended the run and then refused (N17)
+# `hand-over` ended the run and then refused
 
 Found by five independent tests, of orders, models, volunteers, the lifecycle and earlier leads, by models that had not written the code.
 
@@ -10,7 +10,7 @@ Found by five independent tests, of orders, models, volunteers, the lifecycle an
 | An exclusion during the wait was dropped | The check ran once, before the order | Every check runs again after the downloads |
 | The successor had a schedule that the ledger had refused | The draft copied the old `run.toml` | The draft applies the ledger's orders to the manifest. It records the last order, and a later amendment of a value that the owner has not edited is refused |
 | A Llama continued with another tokenizer and RoPE base | `model.source` was read again | The signed files are downloaded into `parent-model/` |
-| It hung on a replica that was cut off | `fetch_status` ignored `is_serving` | Fixed in the reader (N23) |
+| It hung on a replica that was cut off | `fetch_status` ignored `is_serving` | Fixed in the reader |
 
 For a stale draft I considered rewriting the file with the new values. That would drop the owner's comments, and sign something
 that the owner had not seen. Comparing with the ledger alone cannot tell a stale value from a deliberate change, hence the order number.

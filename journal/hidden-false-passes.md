@@ -1,4 +1,4 @@
-# An earlier conviction hid a false pass (N11)
+# An earlier conviction hid a false pass
 
 **Found by** an independent test of the ledger's rules, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# Records that moved to another index (N2)
+# Records that moved to another index
 
 Found by an independent test of storage, by a model that had not written the code. A second such test
 found the same harm after read errors.

@@ -1,6 +1,6 @@
-# The independent verifier refused genuine exports (part of N39, and K14)
+# The independent verifier refused genuine exports
 
-**Found by** an independent test of verification, by a model that had not written the code. K14 was a documented limit.
+**Found by** an independent test of verification, by a model that had not written the code. Part of it was a documented limit.
 
 **Symptom.** A key was convicted and pardoned, and then another of its old fakes was proved. The ledger did not convict again. The
 Node.js verifier did, struck honest work, and failed on every later export. It failed in the same way after a rejected

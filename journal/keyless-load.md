@@ -1,4 +1,4 @@
-# What a client without a key can still delay (K23)
+# What a client without a key can still delay
 
 **Found** by reading three admissions in this journal. Each was tried on one shared machine.
 

@@ -1,4 +1,4 @@
-# A lapsed volunteer that returns alone (N14)
+# A lapsed volunteer that returns alone
 
 **Found by** two independent tests, of the ledger's rules and of recorded histories, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# Old replies, short forks and replaced keys passed online checks (N29, N54, K13)
+# Old replies, short forks and replaced keys passed online checks
 
 **Found by** independent tests of verification, recovery and keys, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# An outage of the replicas' disks closed challenge windows (with N40)
+# An outage of the replicas' disks closed challenge windows
 
 Found by an independent test of the core, by a model that had not written the code. With both followers' disks full
 for 25 s, nothing committed, and a round with a window of 20 s was final 0.2 s afterwards. An earlier field test had

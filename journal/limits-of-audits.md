@@ -1,33 +1,33 @@
-# Where audits and disputes fall short of the brief (K19, K26, and entries G and C of the list of promises)
+# Where audits and disputes fall short of the brief
 
 These come from a comparison of the documents with the brief, by a model that had not written the code.
 `tests/referee/test_known_issues.py` has an expected failure for the first row.
 
 ## Open
 
-| Entry | Gap | Why it stays |
-|---|---|---|
-| K26, G2, G3 | Colluding auditors finalize 0.35 to 0.45 fakes per attack, and a key in a run sampled at 5% about 19 | Only a re-execution tells a fake from an update, and any volunteer's pass may be false. Zero needs a trusted node to re-execute everything, which an owner gets by inviting only hosts. A fake that is proved later cannot leave a final checkpoint without breaking P3, so it gets an advisory |
-| G4 | A final contribution that lost its passes stays unverified in version 1, or once its data is removed | Version 1 has no entry for a recheck, and without the data nobody can execute the slot. Certificates then count it as not re-executed, which is true |
-| G9, C2 | Faulty hardware convicts | [No rule tells it from fraud](plugin-convictions.md) |
+| Gap | Why it stays |
+|---|---|
+| Colluding auditors finalize 0.35 to 0.45 fakes per attack, and a key in a run sampled at 5% about 19 | Only a re-execution tells a fake from an update, and any volunteer's pass may be false. Zero needs a trusted node to re-execute everything, which an owner gets by inviting only hosts. A fake that is proved later cannot leave a final checkpoint without breaking P3, so it gets an advisory |
+| A final contribution that lost its passes stays unverified in version 1, or once its data is removed | Version 1 has no entry for a recheck, and without the data nobody can execute the slot. Certificates then count it as not re-executed, which is true |
+| Faulty hardware convicts | [No rule tells it from fraud](plugin-convictions.md) |
 
 ## Intended
 
-| Entry | Behaviour | Reason |
-|---|---|---|
-| G1 | A rollback recomputes only tainted rounds | See [selective re-derivation](selective-rederivation.md). `rederivation = "full"` gives the brief's rule |
-| G6 | The referee's re-execution can decide before the game | A party can stall or quit a game, so only the re-execution bounds a dispute |
-| G7 | A varying slot convicts nobody, and `pardon` readmits a key | P7 |
-| G9 | A `stored` upload can miss its round, and a varying slot leaves the roster | `stored` is no acceptance, and a slot without a single result cannot be replayed |
-| G10 | A round that is summed again keeps its window and audits | Challenges and audits are about headers, which have not changed. A recomputed slot restarts the window |
-| G14 | The backlog bound counts only first audits | A pending repeat or coverage audit holds finality, so the history bound limits those |
+| Behaviour | Reason |
+|---|---|
+| A rollback recomputes only tainted rounds | See [selective re-derivation](selective-rederivation.md). `rederivation = "full"` gives the brief's rule |
+| The referee's re-execution can decide before the game | A party can stall or quit a game, so only the re-execution bounds a dispute |
+| A varying slot convicts nobody, and `pardon` readmits a key | P7 |
+| A `stored` upload can miss its round, and a varying slot leaves the roster | `stored` is no acceptance, and a slot without a single result cannot be replayed |
+| A round that is summed again keeps its window and audits | Challenges and audits are about headers, which have not changed. A recomputed slot restarts the window |
+| The backlog bound counts only first audits | A pending repeat or coverage audit holds finality, so the history bound limits those |
 
 ## Fixed or corrected
 
-| Entry | Change |
-|---|---|
-| K19, G7, C5 | [A version 1 run strikes a varying slot](version-1-varying-slots.md) |
-| K19, G7 | [A copied result no longer clears a challenger](copied-challenges.md) |
-| C11, C12 | [The referee takes over](auditors-that-do-not-audit.md) after 40 round lengths. The threat model states the bound for a silent auditor |
-| C5 | [A program's error ends its dispute](program-errors-that-held-finality.md). The sentence now names its condition, a working referee |
-| C8 to C10 | The threat model omitted pardons, the other kinds of coverage and the referee's passes |
+| Change |
+|---|
+| [A version 1 run strikes a varying slot](version-1-varying-slots.md) |
+| [A copied result no longer clears a challenger](copied-challenges.md) |
+| [The referee takes over](auditors-that-do-not-audit.md) after 40 round lengths. The threat model states the bound for a silent auditor |
+| [A program's error ends its dispute](program-errors-that-held-finality.md). The sentence now names its condition, a working referee |
+| The threat model omitted pardons, the other kinds of coverage and the referee's passes |

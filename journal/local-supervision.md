@@ -1,4 +1,4 @@
-# `up` stopped healthy nodes, stopped supervising, and left a worker behind (N49)
+# `up` stopped healthy nodes, stopped supervising, and left a worker behind
 
 Found by independent tests of recovery and of files, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# Lost and forked ledgers (N1)
+# Lost and forked ledgers
 
 Found by an independent test of recovery, by a model that had not written the code.
 
@@ -68,12 +68,12 @@ guard would overwrite the only copies of final rounds.
   must delete `origin.*`. Before, the run silently continued from the surviving copy.
 - Replicas of this release and of 0.2.0 reject each other's messages, so all must be upgraded together.
 
-## A single replica's last batch (G13)
+## A single replica's last batch
 
 A single replica took damage in its last synced batch for a torn write, and dropped committed entries. It now refuses to
 start if its log lacks the anchor, which it [writes before each commit](single-replica-anchor.md).
 
-## What remains (G12)
+## What remains
 
 If *every* node is restored from one backup, or replaced with its node directory, no server has any
 record of the later history, so no server can refuse. Only holders of later certificates can detect that

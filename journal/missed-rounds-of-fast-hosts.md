@@ -1,4 +1,4 @@
-# Hosts that were fast enough missed rounds (N47)
+# Hosts that were fast enough missed rounds
 
 **Found** by an independent test of volunteers and by a field report, both by models that had not written the code.
 

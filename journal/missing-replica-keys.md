@@ -1,4 +1,4 @@
-# A replica without the current beacon chain stopped the run (N44)
+# A replica without the current beacon chain stopped the run
 
 Found by an independent test of recovery, by a model that had not written the code. A machine was replaced from its
 archive of before `amend beacon`. It reported good health, and once it led, finality stopped without a bound: the planner

@@ -1,4 +1,4 @@
-# Genuine checkpoints were refused, or called diverged (parts of N39 and N40)
+# Genuine checkpoints were refused, or called diverged
 
 **Found by** independent tests of verification, recovery and orders, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# `init` trained another model or text than it was given (N32, N33)
+# `init` trained another model or text than it was given
 
 Found by an independent test of models, by a model that had not written the code. It compared each run with Transformers 5.17.
 

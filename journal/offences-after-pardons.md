@@ -1,6 +1,6 @@
-# Proved offences that convicted nobody (N27, K16)
+# Proved offences that convicted nobody
 
-**Found by** an independent test of the ledger's rules, by a model that had not written the code. K16 was a documented limit.
+**Found by** an independent test of the ledger's rules, by a model that had not written the code. Part of it was a documented limit.
 
 | Symptom | Cause | Under [revision 1](ledger-revisions.md) |
 |---|---|---|
@@ -9,7 +9,7 @@
 
 Barring a pardoned key from the covered rounds was rejected: a seal may need it as a substitute.
 
-## Equivocations in a covered round have no fix (K16)
+## Equivocations in a covered round have no fix
 
 A header has no signing time. Take a key with faulty hardware that signed header A before its conviction, and signs the correct
 B for the same slot after its repair and pardon. Anybody who saw A can present A and B. A cheater that signs both after

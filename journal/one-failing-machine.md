@@ -1,4 +1,4 @@
-# One failing machine stopped the run (N56, N45, and K27)
+# One failing machine stopped the run
 
 Found by independent tests of consensus and of recovery, by models that had not written the code. No data was lost.
 None of these fixes changes `compute_quorum_value`, so the safety of old and empty disks is as before.
@@ -8,7 +8,7 @@ None of these fixes changes `compute_quorum_value`, so the safety of old and emp
 | A suspended replica with a full disk blocked a cold start of four healthy ones, for good | Its `Rejoin` was appended at its first reply, and returns it to the cold quorum even before it commits | A suspended replica is admitted once a normal quorum exists and it has synced what was committed at its return. That includes a suspended leader |
 | A replica whose writes hung was never suspended, and one restart then stopped the run | Only a write that returned an error counted as failed | A write counts as failed after a sixth of `suspend_timeout_ms`, until it ends |
 | A leader lost two connections, suspended both followers, and died. The four others elected nobody | The leader judged by its own connections | Consensus messages go through a third replica while the direct connection fails |
-| After the documented change of a machine's name, three running replicas elected nobody (N45) | The longest log still had the old address, so it got no cold quorum and denied its vote to the others | The same |
+| After the documented change of a machine's name, three running replicas elected nobody | The longest log still had the old address, so it got no cold quorum and denied its vote to the others | The same |
 
 Status also hid `suspended` behind `not_ready`.
 
@@ -16,7 +16,7 @@ Status also hid `suspended` behind `not_ready`.
 
 - Suspending only a replica that the others cannot reach either was the first plan. Followers exchange no messages, so it
   needs new ones anyway. It also leaves a member that the leader cannot update, so the next restart of another follower
-  stops the run, exactly as in N45. Relaying solves both, and the core does not change: it already tolerates delayed and
+  stops the run. Relaying solves both, and the core does not change: it already tolerates delayed and
   duplicated messages.
 - Keeping a suspended replica from campaigning would be simpler than delaying its own `Rejoin`. But if only its log has
   the uncommitted `ConfirmSuspend`, the others need its vote, and it denies that to their shorter logs.
@@ -38,7 +38,7 @@ votes of its term during a later pre-vote.
 Each follower probes its leader twice a second. While a peer does not answer, a replica probes it about once a second, directly and through each other peer. A hanging
 disk is suspended after 35 s instead of 30 s.
 
-## What has no fix (K27, C6)
+## What has no fix
 
 Three replicas still wait if one is absent, not yet suspended, and another restarts. Let A and B commit an entry that C
 lacks. A fails, and B restarts. If B's disk is an old copy, B and C together lack the entry. Nothing on B tells that disk

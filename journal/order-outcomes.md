@@ -1,4 +1,4 @@
-# Refused orders that applied, and applied orders that failed (N59)
+# Refused orders that applied, and applied orders that failed
 
 Found by an independent test of the owner's orders under network faults, by a model that had not written the code.
 

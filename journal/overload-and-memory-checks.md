@@ -1,4 +1,4 @@
-# Attempts to reproduce overload and memory growth (K20, K24)
+# Attempts to reproduce overload and memory growth
 
 Earlier journals admitted both. These attempts ran on one machine of 32 cores with a load average of 50 to 100 from other
 work, once each, so the times are upper bounds.

@@ -1,4 +1,4 @@
-# A plug-in can convict an honest host (K7, C2, part of G9)
+# A plug-in can convict an honest host
 
 **Found by** reading the documents against promise P7. It was not reproduced anew.
 

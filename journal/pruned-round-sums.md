@@ -1,6 +1,6 @@
-# Retention keeps a round's sum (K4, N7)
+# Retention keeps a round's sum
 
-## A pruned fake could never be replayed (K4)
+## A pruned fake could never be replayed
 
 The documents admitted this, and the simulator skipped its replay in that case. A colluding auditor can pass a fake, retention
 then deletes it, and no re-execution reproduces it.
@@ -14,7 +14,7 @@ then deletes it, and no re-execution reproduces it.
 
 The ledger's aggregate digest verifies the sum. A lost group now replays pruned rounds from the archived sums, without a referee.
 Pruning no longer waits for a snapshot, because a rollback can replay from the sums. That wait had stopped a run on a disk of the size that
-`plan` stated (N43).
+`plan` stated.
 
 A round with an abandoned commit keeps its updates, because replay subtracts single ones from it. So does a round whose result
 varies, which an independent test of the operator's tools, by a model that had not written the code, saw pruned.
@@ -25,7 +25,7 @@ members download the updates once to add them. Adding them before the upload wou
 
 A missed fake that the archive loses is the subject of [archived-round-parities.md](archived-round-parities.md).
 
-## `data remove` raced with pruning (N7)
+## `data remove` raced with pruning
 
 **Found** by an independent test, by a model that had not written the code. The archive paused for 5 s during a pruning. The owner
 excluded and removed data meanwhile, since all members still served the updates, and the round could then never be replayed.

@@ -1,8 +1,8 @@
-# Removed and malformed referees on the nodes (N15, N16)
+# Removed and malformed referees on the nodes
 
 Found by an independent test of recovery, by a model that had not written the code.
 
-## A removed referee returned at every restart (N15)
+## A removed referee returned at every restart
 
 In 12 restarts of machines, a client with the removed referee's key had 11 proposals applied. The removal
 existed only in the ledger. A starting node trusted `peers.pem`, and applied the orders later, by polling
@@ -17,7 +17,7 @@ replica now passes a read barrier before it forwards a referee's proposal, and c
 
 Cost: one round trip per proposal of a referee. After a node's start, referees connect to it only once it has caught up.
 
-## A malformed order ended every node (N16)
+## A malformed order ended every node
 
 An `AddReferee` with port 65537 raised an exception in a task of every node, at every start. Nodes now log
 and skip such an order, with the validation that `submit_order` uses, so stored ledgers recover too.

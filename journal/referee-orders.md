@@ -1,4 +1,4 @@
-# The owner's files and the ledger disagreed about referees (N50, and the command's side of N16)
+# The owner's files and the ledger disagreed about referees
 
 Found by independent tests of recovery and of orders, by models that had not written the code.
 

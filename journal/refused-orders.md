@@ -1,4 +1,4 @@
-# Orders that replicas refuse (the replicas' half of N16, N50 and N53)
+# Orders that replicas refuse
 
 **Found by** independent tests of recovery and of keys, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# Removed data stayed in a cache and in a temporary file (N26)
+# Removed data stayed in a cache and in a temporary file
 
 **Found** by independent tests of the owner's orders, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# A replaced server certificate stayed valid (K25)
+# A replaced server certificate stayed valid
 
 **Found** by reading the documents, which admitted it. After `amend keys`, whoever held the old `keys/server.pem` and
 the node's address could still answer the owner's commands. That includes the `submit` of the rotation itself, which the

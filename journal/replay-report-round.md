@@ -1,4 +1,4 @@
-# `replay` mixed two rounds in one report (N30)
+# `replay` mixed two rounds in one report
 
 **Found by** an independent test of verification, by a model that had not written the code. After `export --round 2`, it named
 round 12's checkpoint with round 2's 0 unaudited contributions; round 12 had 15.

@@ -1,6 +1,6 @@
 # An unchecked fake convicted a pardoned key again
 
-**Found by** a model that reviewed [the fix of N12](replayed-statements.md), by reading. A scripted ledger then reproduced it.
+**Found by** a model that reviewed [the fix of replayed statements](replayed-statements.md), by reading. A scripted ledger then reproduced it.
 
 **Symptom.** A substitute with faulty hardware signed a fake, and a rollback abandoned its base before any audit. The key was convicted of
 something else, and pardoned. A colluder then signed an earlier round's struck fake again, so the base returned. Anybody could upload the old

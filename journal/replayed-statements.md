@@ -1,4 +1,4 @@
-# Replayed challenges and equivocations (N12, the replicas' half)
+# Replayed challenges and equivocations
 
 **Found by** independent tests of the ledger's rules and of recorded histories, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# A replaced replica counted as complete too early (K17)
+# A replaced replica counted as complete too early
 
 The documents admitted that a replacement is ready before it has the old log. An independent test of
 recovery, by a model that had not written the code, noted that the metric for the copy hid this.

@@ -1,4 +1,4 @@
-# Commands and files omitted an advisory that they knew (N28)
+# Commands and files omitted an advisory that they knew
 
 **Found by** independent tests of verification and orders, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# What a restore leaves open (K25)
+# What a restore leaves open
 
 The documents admitted these limits. The open one has a test in `tests/owner/test_restore_limits.py` that is expected to fail.
 

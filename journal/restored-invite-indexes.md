@@ -1,4 +1,4 @@
-# `invite` repeated an index after a restore (part of K25)
+# `invite` repeated an index after a restore
 
 **Found by** a reading of the documents, which admitted it, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# An amended schedule applied late (part of N34)
+# An amended schedule applied late
 
 **Found by** an independent test of the owner's orders, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# The servers' memory grew in long runs (K24)
+# The servers' memory grew in long runs
 
 [Earlier journals](endurance.md) admitted the growth, and the [simulator](overload-and-memory-checks.md) did not show it, because it has neither the real
 transport nor the servers' settings of the garbage collector.

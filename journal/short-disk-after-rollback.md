@@ -1,4 +1,4 @@
-# Space that a short disk could not get back (K21)
+# Space that a short disk could not get back
 
 Both were known from reading, and the tests reproduce them.
 

@@ -1,6 +1,6 @@
-# A header of a lost history convicted its honest signer (the rest of N8 and K5)
+# A header of a lost history convicted its honest signer
 
-**Found by** the model that [fixed N8](volunteers-after-restore.md), which left it as an expected failure.
+**Found by** the model that [fixed the faults of volunteers after a restore](volunteers-after-restore.md), which left it as an expected failure.
 
 **Symptom.** Training is deterministic, so after a restore a slot can recur with the same base and other exclusions. Its result then
 differs. Anybody who had read the lost header could upload it again: it was accepted as a fake, or proved an equivocation. Without

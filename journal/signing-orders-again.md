@@ -1,4 +1,4 @@
-# `submit --sign-again` and key rotations (N53, the commands' side)
+# `submit --sign-again` and key rotations
 
 Found by two independent tests, of keys and of the owner's orders, by models that had not written the code.
 

@@ -1,4 +1,4 @@
-# A single replica dropped damaged last entries (G13)
+# A single replica dropped damaged last entries
 
 Found by an independent review of the known limits, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# A reply mixed two states of the ledger (N36)
+# A reply mixed two states of the ledger
 
 Found by an independent check of recorded histories, by a model that had not written the code. After convictions that
 voided passes, 29 of 782 replies had `reexecuted_count=2` beside an empty `reexecuted_hosts`. So had 19 of 797 after a

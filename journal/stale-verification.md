@@ -1,4 +1,4 @@
-# A replica that had been cut off vouched for a restored ledger (N1)
+# A replica that had been cut off vouched for a restored ledger
 
 Found by an independent review of the [first fix](lost-and-forked-ledgers.md), by a model that had not written the code.
 

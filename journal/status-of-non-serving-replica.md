@@ -1,4 +1,4 @@
-# Readers believed a replica that was not serving (N23)
+# Readers believed a replica that was not serving
 
 **Found** by independent tests of volunteers and of files, by models that had not written the code.
 With one of three replicas cut off, `fetch_status()` returned final round 1 for 45 s while the majority

@@ -1,4 +1,4 @@
-# One transient error convicted an honest auditor (K6)
+# One transient error convicted an honest auditor
 
 **Found** by reading the documents and the history: release 0.1.0 executed a slot again before it
 challenged, and commit fca3159 dropped that in version 2 runs to shorten the time to a verdict.

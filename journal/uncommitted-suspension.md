@@ -1,4 +1,4 @@
-# A suspension that could not commit blocked two healthy replicas (N56)
+# A suspension that could not commit blocked two healthy replicas
 
 Found by an independent review of [the earlier fixes](one-failing-machine.md), by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# Updates were named only by their sum (N4)
+# Updates were named only by their sum
 
 **Found** by an independent check of clients' histories, by a model that had not written the code. A substitute exchanged
 the first chunks of two updates, which keeps the aggregate digest, and was convicted. A new member then copied those fakes

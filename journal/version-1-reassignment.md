@@ -1,4 +1,4 @@
-# One entry reassigned a whole backlog of audits (K20)
+# One entry reassigned a whole backlog of audits
 
 Found in an experiment on [backdoors](backdoor-defences.md): a version 1 run piled up 33,000 audits, and its leader stalled for 22 s.
 

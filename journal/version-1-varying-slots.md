@@ -1,4 +1,4 @@
-# A varying slot stopped a version 1 run for good (K19)
+# A varying slot stopped a version 1 run for good
 
 **Found by** a comparison of the documents with the brief, by a model that had not written the code. It was a documented limit.
 

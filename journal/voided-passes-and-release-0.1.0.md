@@ -1,4 +1,4 @@
-# `replay` of 0.1.0 refuses a correct certificate (part of N39)
+# `replay` of 0.1.0 refuses a correct certificate
 
 **Found by** an independent test of upgrades, by a model that had not written the code.
 

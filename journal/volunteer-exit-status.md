@@ -1,11 +1,11 @@
-# `join` and `audit` ended wrongly (N51, N52)
+# `join` and `audit` ended wrongly
 
 **Found** by two independent tests of clients, by models that had not written the code.
 
 | What happened | Cause | Fix |
 |---|---|---|
 | `audit --round` called a correct contribution wrong and exited with 0, after the referee had convicted its own key | It never read the verdict | It reports the ledger's verdict, null if there is none, and exits with 1 if its key is convicted |
-| A rollback between two reads of the start-up check ended `join` (N51) | `EpochSupersededError` was not retried | The check, and `audit --round`, read again |
+| A rollback between two reads of the start-up check ended `join` | `EpochSupersededError` was not retried | The check, and `audit --round`, read again |
 | A signal in the first second killed the process | Handlers were installed after the imports | The entry point blocks both signals until the event loop handles them |
 | A stop with a closed pipe gave status 1 | The summary was printed unguarded | A failed summary is dropped |
 | `audit --round` died of SIGTERM | It had no handlers | It shares those of `join` |

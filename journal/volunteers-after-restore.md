@@ -1,4 +1,4 @@
-# A restore convicted, stalled or ended running volunteers (N8, K10)
+# A restore convicted, stalled or ended running volunteers
 
 **Found** by independent tests of volunteers, orders and recovery, by models that had not written the code.
 After the documented restore of all nodes, volunteers that kept running
@@ -18,7 +18,7 @@ list of exclusions, replicas compared only the list's length, and a participant 
   restored ledger can outgrow a sleeping client's position.
 - After an error with a lower position, `client/restores.py` sends a read that passes a barrier to two
   replicas. If both answer below the position that it noted before, the ledger went back. This also
-  frees a client from a position that was wrongly high (K10).
+  frees a client from a position that was wrongly high.
 - In that case, if the exclusions of a confirmed round change, or if two replicas refuse a poll that
   they accepted before, the participant cancels its uploads, audits and cached results, and enrolls again.
 - A host compares the round's exclusions once more before it signs.
@@ -43,7 +43,7 @@ kind; the old one is still read.
 
 **Tests.** `tests/client/test_restores.py`, `test_excluded_data.py` and `test_signing_history.py`.
 
-## Wrong digests in an assignment (K10)
+## Wrong digests in an assignment
 
 A host kept the first assignment of a slot. The poll now fails over if `stripe_weights` do not hash to
 `base_digest`. Wrong deltas cannot be detected in advance, so every third failed load takes the lineage

@@ -1,4 +1,4 @@
-# Nodes imported modules from the working directory (N55)
+# Nodes imported modules from the working directory
 
 Found by an independent test of files and processes, by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# Wrong counters, settings and keys (K11, C1)
+# Wrong counters, settings and keys
 
 The documents admitted that these had no check. An independent review of the promises, by a model that had not written the code,
 listed that against P8.

@@ -1,4 +1,4 @@
-# More seeds with wrong values (K11, C1)
+# More seeds with wrong values
 
 Earlier work admitted that no batch of 10,000 such seeds had been clean, and that the faulty node's replies were never judged.
 
