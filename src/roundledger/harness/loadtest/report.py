@@ -205,10 +205,10 @@ def _compute_useful_share(observed: Observations, round_rate: float) -> float | 
         for _, indexes in observed.plan.list_groups()
         for index in indexes
     )
-    state = observed.state
+    manifest = observed.plan.manifest
     work: float = sum(len(final.contributions) for final in observed.final_rounds)
-    if state.manifest.initial_training:  # A scenario gives the time of a lower slot.
-        work = state.lineage_local_step_count / get_local_steps(state.manifest.recipe, (), 1)
+    if manifest.initial_training:  # A scenario gives the time of a lower slot.
+        work = observed.state.lineage_local_step_count / get_local_steps(manifest.recipe, (), 1)
     return round(round_rate * work / capacity, 4) if capacity else None
 
 
