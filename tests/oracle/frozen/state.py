@@ -492,6 +492,7 @@ def create_state(run: Run) -> LedgerState:
         related=create_related_runs(manifest),
         nodes=create_node_set(manifest),
         last_round=manifest.policy.last_round,
+        training_amendments=manifest.initial_training,
         chain_digest=run.run_id,
         certificate_link=ChainLink(0, run.run_id),
     )

@@ -90,6 +90,7 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
         commitments,
         policy.round_ms,
         policy.window_ms,
+        training=manifest.initial_training,
     )
 
 
