@@ -35,6 +35,8 @@ class Purpose(IntEnum):
 class ComputeJob(NamedTuple):
     purpose: Purpose
     slot: Slot
+    # Its cost, in slots of the lower work level.
+    work_factor: int = 1
 
 
 # The lower one is the more urgent. Jobs of equal rank run in order of arrival.
@@ -42,7 +44,7 @@ Rank = tuple[int, ...]
 
 
 class Speed(NamedTuple):
-    """The device time of one contribution and of its longest step, idle periods included."""
+    """The device time of one lower slot and of its longest step, idle periods included."""
 
     contribution_seconds: float = 0
     step_seconds: float = 0
@@ -95,7 +97,7 @@ class ComputeEngine:
     ) -> None:
         # Call `reschedule_jobs` whenever its results may have changed.
         self.rank_job: Callable[[ComputeJob], Rank] = lambda job: (job.purpose,)
-        # Emulates a slower device: the seconds that one whole contribution takes for a job.
+        # Emulates a slower device: the seconds that a job takes for each unit of its `work_factor`.
         self.pace: Callable[[ComputeJob], float] | None = None
         # Runs on a thread after each computation. Its exception replaces the result or the error.
         self.verify_environment: Callable[[], None] | None = None
@@ -123,7 +125,7 @@ class ComputeEngine:
         Once it runs, it keeps the device against any job or reservation unless `is_displaceable`.
         """
         result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        paced_seconds = self.pace(job) if self.pace else 0
+        paced_seconds = self.pace(job) * job.work_factor if self.pace else 0
         sequence_number = next(self._sequence_numbers)
         task = _Task(job, computation, result, sequence_number, paced_seconds, is_displaceable)
         self._waiting_tasks.append(task)
@@ -235,7 +237,9 @@ class ComputeEngine:
             task.result.set_result(*outcome)
             if task.job.purpose is not Purpose.DISPUTE and task.completed_share:
                 seconds = (task.busy_seconds + task.idle_seconds) / task.completed_share
-                self._speeds.append(Speed(seconds, seconds * task.max_step_share))
+                self._speeds.append(
+                    Speed(seconds / task.job.work_factor, seconds * task.max_step_share)
+                )
         if self._duty_cycle < 1:
             await asyncio.sleep(idle_seconds)
 

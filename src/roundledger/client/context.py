@@ -122,8 +122,12 @@ class RunResources:
                 self.weights_cache.discard_stripe(error.stripe_index)
             raise
 
-    async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
+    async def load_dataset(
+        self, downloader: Downloader, slot: Slot, named_digest: Digest | None = None
+    ) -> Dataset:
+        """`named_digest` is the `exclusions_digest` of the slot's header, which tells its level."""
         chunk_map = await self.exclusions.fetch_chunk_map(downloader.session, slot.round_number)
+        chunk_map = chunk_map.select_named(slot.round_number, named_digest)
         byte_ranges = chunk_map.list_ranges(self.program, slot)
         return await self.load_mapped_ranges(downloader, chunk_map, byte_ranges)
 
@@ -147,7 +151,11 @@ class RunResources:
         return chunk_map.build_view(dataset, byte_ranges)
 
     async def load_inputs(
-        self, downloader: Downloader, slot: Slot, stripe_weights: tuple[Digest, ...]
+        self,
+        downloader: Downloader,
+        slot: Slot,
+        stripe_weights: tuple[Digest, ...],
+        named_digest: Digest | None = None,
     ) -> tuple[Weights, Dataset]:
         """Return what an execution of `slot` reads, in any lineage."""
         weights = Weights(stripe_weights)
@@ -155,7 +163,7 @@ class RunResources:
             weights = await self.weights_cache.load_weights(
                 downloader, slot.round_number - 1, stripe_weights
             )
-        return weights, await self.load_dataset(downloader, slot)
+        return weights, await self.load_dataset(downloader, slot, named_digest)
 
 
 @dataclass
@@ -203,6 +211,6 @@ class ParticipantContext:
         return await self.resources.load_dataset(self.downloader, slot)
 
     async def load_inputs(
-        self, slot: Slot, stripe_weights: tuple[Digest, ...]
+        self, slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None = None
     ) -> tuple[Weights, Dataset]:
-        return await self.resources.load_inputs(self.downloader, slot, stripe_weights)
+        return await self.resources.load_inputs(self.downloader, slot, stripe_weights, named_digest)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from itertools import starmap
 
+from roundledger.ledger.amendments import names_slot_level
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.added_data import get_chunk_indexes
 from roundledger.protocol.amendments import list_added_specs
@@ -96,14 +97,15 @@ def _build_referee_error(round_number: int) -> RejectedCommandError:
 
 
 def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> bool:
-    """Return whether the signature names its round's amendments. It is no rule of the transition.
+    """Return whether the signature names its slot's amendments. It is no rule of the transition.
 
     The answer can change only until the round opens.
     """
     if not (state.exclusions or state.training_amendments):
         return signed_header.exclusions_digest is None
-    amendments = state.amendments.select_round(signed_header.body.slot.round_number)
-    return signed_header.exclusions_digest == amendments.compute_named_digest()
+    round_number, digest = signed_header.body.slot.round_number, signed_header.exclusions_digest
+    amendments = state.amendments.select_named(round_number, digest)
+    return digest == amendments.compute_named_digest() and names_slot_level(state, signed_header)
 
 
 def has_removed_data(state: LedgerState, slot: Slot) -> bool:

@@ -9,7 +9,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.orders import describe_order
 from roundledger.owner.settings import AuditSettings, RunSettings, ScheduleSettings
-from roundledger.protocol.amendments import LOCAL_STEPS
+from roundledger.protocol.amendments import LOCAL_STEPS, TrainingChange
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import (
@@ -37,8 +37,16 @@ def _apply_round_fields(settings: RunSettings, values: dict[str, object]) -> Run
 
 
 def set_local_steps(settings: RunSettings, local_steps: int) -> RunSettings:
-    values = settings.training.program_settings | {LOCAL_STEPS: local_steps}
-    return replace(settings, training=replace(settings.training, program_settings=values))
+    return apply_work_change(settings, TrainingChange(local_steps=local_steps))
+
+
+def apply_work_change(settings: RunSettings, change: TrainingChange) -> RunSettings:
+    training = settings.training
+    if change.local_steps:
+        values = training.program_settings | {LOCAL_STEPS: change.local_steps}
+        training = replace(training, program_settings=values)
+    factor = change.upper_step_factor or training.upper_step_factor
+    return replace(settings, training=replace(training, upper_step_factor=factor))
 
 
 def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
@@ -48,8 +56,8 @@ def _apply_order(settings: RunSettings, order: Order) -> RunSettings:
         case AmendSchedule(schedule):
             table = ScheduleSettings.from_schedule(schedule)
             return replace(settings, training=replace(settings.training, schedule=table))
-        case AmendTraining(change) if change.local_steps:
-            return set_local_steps(settings, change.local_steps)
+        case AmendTraining(change):
+            return apply_work_change(settings, change)
         case AmendTiming() as timing:
             return _apply_round_fields(settings, asdict(timing))
     return settings
@@ -63,7 +71,11 @@ def apply_signed_terms(
     schedule = ScheduleSettings.from_recipe(manifest.recipe)
     settings = replace(
         settings,
-        training=replace(settings.training, schedule=schedule),
+        training=replace(
+            settings.training,
+            schedule=schedule,
+            upper_step_factor=manifest.extensions.upper_step_factor or 1,
+        ),
         audits=AuditSettings.from_policy(values.pop("audit")),
         parent_order_count=orders[-1].body.sequence_number if orders else 0,
     )
@@ -79,6 +91,7 @@ def _get_amendable_values(settings: RunSettings) -> dict[str, object]:
     policy = settings.build_policy()
     timing = {name: getattr(policy, name) for name in AmendTiming.__struct_fields__}
     steps = {LOCAL_STEPS: settings.training.program_settings.get(LOCAL_STEPS)}
+    steps["upper_step_factor"] = settings.training.upper_step_factor
     return timing | steps | asdict(settings.audits) | asdict(settings.training.schedule)
 
 

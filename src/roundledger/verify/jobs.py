@@ -137,6 +137,8 @@ class AuditedHeader(Struct, frozen=True):
     header: Header
     # By the index of each auditor whose pass stands: the knowledge digests that it logged.
     knowledge_digests: dict[ParticipantIndex, list[Digest]]
+    # The `exclusions_digest` of its signature, which tells its level.
+    named_digest: Digest | None = None
 
 
 @dataclass(frozen=True, order=True)
@@ -180,7 +182,8 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
         run_id, mismatches = context.directory.run.run_id, []
         for offset, item in enumerate(self.items, self.first_offset):
             header, slot = item.header, item.header.slot
-            dataset = context.open_slot_dataset(slot, self.amendments)
+            amendments = self.amendments.select_named(slot.round_number, item.named_digest)
+            dataset = context.open_slot_dataset(slot, amendments)
             execution = execute_contribution(context.program, slot, weights, dataset)
             for path, payload in zip(self.output_paths, execution.stripe_payloads, strict=False):
                 with Path(os.fsdecode(path)).open("r+b") as file:

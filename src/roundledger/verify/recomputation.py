@@ -14,7 +14,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments, list_added_specs
+from roundledger.protocol.amendments import Amendments, list_added_specs
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
@@ -94,7 +94,7 @@ class Recomputation:
         # Those of the round that is submitted next.
         self.amended_schedules: Sequence[Schedule] = ()
         # An amendment changes only later rounds, so earlier tasks may see it too.
-        self.exclusions = NO_AMENDMENTS
+        self.exclusions = Amendments(training=directory.run.manifest.initial_training)
         self._directory = directory
         self._program = program
         self._window = window
@@ -344,7 +344,8 @@ class Recomputation:
         weights = self._derive_base(path, checkpoint)
         stripes = weights.get_stripes() if self._program.reads_weights else ()
         serialized = tuple(map(serialize_weights, stripes))
-        job = SlotJob(slot, weights.stripe_digests, serialized, self.exclusions)
+        amendments = self.exclusions.select_header(verdict.header)
+        job = SlotJob(slot, weights.stripe_digests, serialized, amendments)
         runners = self._runner.iterate_seeded_runners()
         if job.run(self._runner.context) != verdict.reexecution and all(
             runner.run_job(job, SlotResult) != verdict.reexecution for runner in runners

@@ -13,6 +13,7 @@ from roundledger.protocol.takedowns import (
     count_kept_chunks,
     merge_exclusions,
 )
+from tests.oracle.frozen.levels import names_slot_level
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
 
@@ -100,8 +101,9 @@ def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> b
 
     The answer can change only until the round opens.
     """
-    amendments = state.amendments.select_round(signed_header.body.slot.round_number)
-    return signed_header.exclusions_digest == amendments.compute_named_digest()
+    round_number, digest = signed_header.body.slot.round_number, signed_header.exclusions_digest
+    amendments = state.amendments.select_named(round_number, digest)
+    return digest == amendments.compute_named_digest() and names_slot_level(state, signed_header)
 
 
 def has_removed_data(state: LedgerState, slot: Slot) -> bool:

@@ -22,6 +22,7 @@ class Oracle:
         self._results = {}
         # Those of the model. A round's amendments are fixed once it has opened.
         self.amendments = NO_AMENDMENTS
+        self.is_upper_slot = lambda round_number, host_index: False
         # (first round, schedule) of each amendment.
         self.schedules = ()
         # What clients uploaded, true or not, by header and stripe index.
@@ -44,7 +45,8 @@ class Oracle:
         if slot not in self._results:
             base = self._bases[slot.round_number, slot.base_digest]
             base.amendments = self.amendments
-            execution = base.execute_slot(slot.host_index)
+            is_upper = self.is_upper_slot(slot.round_number, slot.host_index)
+            execution = base.execute_slot(slot.host_index, is_upper)
             self._results[slot] = execution.compute_result(self._run.run_id, slot)
         return self._results[slot]
 

@@ -111,8 +111,8 @@ class _RoundSums:
         def execute_slot(header: Header) -> tuple[Buffer, ...]:
             if self._terms.has_removed_data(header.slot):
                 return tuple(self._export.read_struck_update(header.update_digest))
-            run = self._base_runs[attempt.base]
-            return run.execute_slot(header.slot.host_index).stripe_payloads
+            run, host_index = self._base_runs[attempt.base], header.slot.host_index
+            return run.execute_slot(host_index, host_index in attempt.upper_hosts).stripe_payloads
 
         missing = [header for header in headers if header not in self._payloads]
         self._payloads.update(zip(missing, self._pool.map(execute_slot, missing), strict=True))

@@ -241,7 +241,9 @@ class TakedownPlanner:
             if host_indexes := {
                 header.body.slot.host_index
                 for header in headers
-                if reads_chunks(self._program, header.body.slot, amendments, ranges)
+                if reads_chunks(
+                    self._program, header.body.slot, amendments.select_header(header), ranges
+                )
             }:
                 readers.append(RoundReaders(round_number, tuple(sorted(host_indexes))))
         return readers

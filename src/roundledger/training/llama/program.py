@@ -209,7 +209,9 @@ class LlamaProgram(Program):
 
     def _select_windows(self, step_index: int, round_number: int, host_index: int) -> list[range]:
         position = step_index, round_number, host_index, self.count_earlier_steps(round_number)
-        return select_windows(self.dimensions, self.recipe.seed, *position, mix=self._mix)
+        return select_windows(
+            self.dimensions, self.recipe.seed, *position, self._mix, self.step_stride
+        )
 
     @cached_property
     def _mix(self) -> DataMix:

@@ -31,17 +31,19 @@ def select_windows(
     host_index: int,
     earlier_step_count: int | None = None,
     mix: DataMix = _NO_MIX,
+    step_stride: int = 0,
 ) -> list[range]:
     """Return the byte ranges of one step.
 
     Slots take consecutive windows of a shuffle, and each pass over the data has a new one, so an
     absent host misses different windows every time. Hosts beyond `slot_count` have their own.
-    `earlier_step_count` is a host's steps in the earlier rounds, if `local_steps` has changed.
+    `earlier_step_count` and `step_stride` are those of `Program`, if the training is amended.
     """
     group_index, slot_index = divmod(host_index, dimensions.slot_count)
+    step_stride = step_stride or dimensions.local_steps
     if earlier_step_count is None:
-        earlier_step_count = (round_number - 1) * dimensions.local_steps
-    first_step = earlier_step_count * dimensions.slot_count + slot_index * dimensions.local_steps
+        earlier_step_count = (round_number - 1) * step_stride
+    first_step = earlier_step_count * dimensions.slot_count + slot_index * step_stride
     start = (first_step + step_index) * dimensions.batch_size
     windows = []
     for position in range(start, start + dimensions.batch_size):
