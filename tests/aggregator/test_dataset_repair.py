@@ -42,7 +42,9 @@ class DatasetCluster:
         self.layout, self.expected = ShardLayout(spec, shards), self.read_files("source")
         self.run = build_test_run(PolicyV2(), recipe=recipe).run
         self.network = SimulatedNetwork(asyncio.get_running_loop())
-        self.state = SimpleNamespace(removed_chunks=NO_REMOVED_CHUNKS, orders=[])
+        self.state = SimpleNamespace(
+            removed_chunks=NO_REMOVED_CHUNKS, orders=[], training_amendments=()
+        )
         self.services, self.contexts = [], []
         for index in range(3):
             shutil.copytree(path / "source", path / str(index))
@@ -52,10 +54,11 @@ class DatasetCluster:
             await asyncio.Event().wait()
 
         ledger = SimpleNamespace(state=self.state, wait_for_change=wait_for_change, is_current=True)
+        node_urls = {f"aggregator-{index}": "" for index in range(3)}
         for index in range(3):
             name, service = f"aggregator-{index}", Service(lambda: None)
             transport = self.network.create_transport(name)
-            context = NodeContext(self.run, index, {}, transport, None, Random(index))
+            context = NodeContext(self.run, index, node_urls, transport, None, Random(index))
             stored = StoredDataset(
                 self.run.manifest.recipe, self.path / name, self.path / str(index)
             )
