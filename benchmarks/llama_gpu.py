@@ -133,7 +133,7 @@ def main() -> None:
     parser.add_argument("--context-length", type=int, default=1024, help="tokens per window")
     parser.add_argument("--steps", type=int, default=8, help="local steps, at least 2")
     parser.add_argument("--repeats", type=int, default=3, help="timed runs of each variant")
-    parser.add_argument("--device", default="cuda", help="such as cuda/host-gradients")
+    parser.add_argument("--device", default="cuda", help="such as cuda/two-passes")
     parser.add_argument("--memory-gib", type=float, help="limit PyTorch's GPU memory")
     parser.add_argument("--baseline", action="store_true", help="also time Transformers")
     parser.add_argument("--dispute", action="store_true", help="also trace one step")

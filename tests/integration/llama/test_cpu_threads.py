@@ -26,7 +26,7 @@ from tests.integration.llama.support import (
     [
         ("cpu:2", IRREGULAR_SETTINGS),
         ("cpu:7", NARROW_HEAD_SETTINGS),
-        ("cpu:3/host-gradients", IRREGULAR_SETTINGS),
+        ("cpu:3/two-passes", IRREGULAR_SETTINGS),
     ],
 )
 def test_threads_give_the_same_contribution(monkeypatch, device, settings):

@@ -34,7 +34,7 @@ EXACT_OPCODE = re.compile(
         ["86", "64"],
         ["90", "64"],
         ["86", "64", "all magnitudes"],
-        ["86", "32", "", "host-gradients"],
+        ["86", "32", "", "two-passes"],
         ["90", "128"],
     ],
 )

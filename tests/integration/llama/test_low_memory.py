@@ -10,13 +10,26 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from benchmarks import llama_identity, llama_models
+from roundledger.client import memory_budget
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.referee import memory as referee_memory
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.training.execution import iterate_contribution, run_to_completion
-from roundledger.training.llama import fused, gpu, placement, reference, runtime
-from roundledger.training.llama.memory import estimate_gpu_bytes
+from roundledger.training.llama import (
+    fused,
+    gpu,
+    low_memory,
+    placement,
+    reference,
+    runtime,
+    segments,
+)
+from roundledger.training.llama.memory import (
+    GPU_LIBRARY_BYTES,
+    estimate_gpu_bytes,
+    select_placement,
+)
 from roundledger.training.llama.placement import Placement
 from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.step_trace import trace_step
@@ -38,6 +51,7 @@ def small_slices(monkeypatch):
     monkeypatch.setattr(placement, "SEGMENT_SIZE", 2**15 + 256)
     monkeypatch.setattr(placement, "HEAD_SLICE_TOKENS", 256)
     monkeypatch.setattr(placement, "HEAD_SLICE_ENTRIES", 128)
+    monkeypatch.setattr(placement, "EMBEDDING_SLICE_COLUMNS", 96)
 
 
 @pytest.mark.parametrize(("is_head_tied", "kind"), [(1, None), (0, "all magnitudes")])
@@ -72,7 +86,7 @@ def test_a_variant_can_be_suspended_and_disputed(small_slices, variant):
         (31, "cpu"),
         (22.5, "cpu/recompute"),
         (15, "cpu/host-moments"),
-        (6.8, "cpu/host-gradients"),
+        (7, "cpu/two-passes"),
     ],
 )
 def test_the_free_memory_selects_the_variant(monkeypatch, free_gib, expected):
@@ -83,7 +97,7 @@ def test_the_free_memory_selects_the_variant(monkeypatch, free_gib, expected):
 
 @pytest.mark.parametrize(
     ("free_gib", "expected"),
-    [(139, ("cpu", 2)), (79, ("cpu", 1)), (22.5, ("cpu/host-gradients", 1))],
+    [(139, ("cpu", 2)), (79, ("cpu", 1)), (22.5, ("cpu/two-passes", 1))],
 )
 def test_a_referee_fits_its_workers_too(monkeypatch, free_gib, expected):
     monkeypatch.setattr(runtime, "read_free_bytes", lambda _: int(free_gib * GIB))
@@ -91,6 +105,13 @@ def test_a_referee_fits_its_workers_too(monkeypatch, free_gib, expected):
     recipe = llama_models.create_program("1.2b", batch_size=4, context_length=1024).recipe
     settings = referee_memory.fit_settings(recipe, RefereeSettings(device="cpu"))
     assert (settings.device, settings.max_reexecutions) == expected
+
+
+def test_the_host_of_an_8_gb_card_fits_22_gib_of_main_memory(monkeypatch):
+    monkeypatch.setattr(runtime, "read_free_bytes", lambda _: 7 * GIB)
+    monkeypatch.setattr(memory_budget, "read_memory_limit_bytes", lambda: 22 * GIB)
+    program = llama_models.create_program("1.2b", batch_size=4, context_length=1024)
+    assert memory_budget.plan_memory(program, 1, None).execution_count == 1
 
 
 def test_a_small_gpu_is_told_the_need(monkeypatch):
@@ -130,7 +151,18 @@ class MemoryCounter(TorchDispatchMode):
 
 
 def count_peak_bytes(monkeypatch, dimensions, variant):
-    """Run the second of three steps with the GPU's functions, but launch no kernel."""
+    """Run the second of three steps with the GPU's functions, but launch no kernel.
+
+    Return the peak of the device, and the pinned bytes in main memory.
+    """
+    host_sizes = []
+
+    def allocate_host_tensor(_, shape, dtype):
+        host_sizes.append((tensor := torch.empty(shape, dtype=dtype)).nbytes)
+        return tensor
+
+    for module in low_memory, segments:
+        monkeypatch.setattr(module, "allocate_host_tensor", allocate_host_tensor)
     functions = reference.FUNCTIONS | gpu.create_functions("meta", 86) | {"placement": variant}
     functions["select_device"] = torch.no_grad
     functions["build_rope_tables"] = lambda rope, positions: torch.empty(2, len(positions), 64)
@@ -146,7 +178,7 @@ def count_peak_bytes(monkeypatch, dimensions, variant):
             for _ in range(2)
         ]
         fused.compute_step("meta", dimensions, 1, state, tokens)
-    return counter.peak_bytes
+    return counter.peak_bytes, sum(1 << (size - 1).bit_length() for size in host_sizes)
 
 
 @pytest.mark.parametrize("variant", Placement)
@@ -154,5 +186,7 @@ def count_peak_bytes(monkeypatch, dimensions, variant):
 def test_the_estimate_bounds_the_live_tensors(monkeypatch, shape, batch_size, variant):
     settings = {"batch_size": batch_size, "context_length": 1024, "local_steps": 3}
     dimensions = llama_models.create_program(shape, **settings).dimensions
-    peak_bytes = count_peak_bytes(monkeypatch, dimensions, variant)
+    peak_bytes, pinned_bytes = count_peak_bytes(monkeypatch, dimensions, variant)
     assert peak_bytes <= estimate_gpu_bytes(dimensions, variant) <= 1.15 * peak_bytes
+    needs = select_placement(dimensions, variant, 2**40, 1)[1]
+    assert needs.execution_bytes - GPU_LIBRARY_BYTES == pytest.approx(pinned_bytes, abs=2**26)

@@ -22,7 +22,7 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(step_trace, "MIN_STORED_BYTES", 2**15)
 
 
-@pytest.mark.parametrize(("device", "step_index"), [("cpu", 0), ("cpu/host-gradients", 2)])
+@pytest.mark.parametrize(("device", "step_index"), [("cpu", 0), ("cpu/two-passes", 2)])
 def test_stored_trace_has_the_same_answers_within_the_estimate(tmp_path, device, step_index):
     program = load_program(create_program({"local_steps": 3}).recipe, device)
     weights, estimate = build_initial_weights(program), estimate_trace_bytes(program)

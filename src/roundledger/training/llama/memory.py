@@ -6,6 +6,7 @@ from dataclasses import replace
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.placement import (
+    EMBEDDING_SLICE_COLUMNS,
     HEAD_SLICE_ENTRIES,
     HEAD_SLICE_TOKENS,
     SEGMENT_SIZE,
@@ -58,9 +59,18 @@ def estimate_gpu_bytes(dimensions: Dimensions, placement: Placement) -> int:
     )
     head_bytes = entry_count * (2 * token_count + width) + slice_bytes + 12 * token_count * width
     layer_bytes = 4 * largest_size + token_count * _count_working_bytes(dimensions)
-    embedding_bytes = (4 * entry_count + 48 * token_count) * width
+    sum_bytes = 44 * token_count * min(width, EMBEDDING_SLICE_COLUMNS)
+    embedding_bytes = (4 * entry_count + 4 * token_count) * width + sum_bytes
     # A hash tree's leaves have a 32nd of the vector's size, and the next level half of that.
     adam_bytes = 5 * vector_bytes // 64 + 6 * 4 * SEGMENT_SIZE
+    if placement.repeats_gradients:
+        # Adam runs while the logits' gradient, or all gradients of one layer, are live.
+        slice_bytes = 4 * HEAD_SLICE_ENTRIES * width + 7 * token_count * width + sum_bytes
+        embedding_bytes = 2 * token_count * entry_count + slice_bytes
+        embedding_bytes = embedding_bytes if dimensions.is_head_tied else head_bytes
+        layer_size = (vector_bytes // 4 - entry_count * width) // dimensions.layer_count
+        layer_bytes += 4 * (layer_size - largest_size)
+        return vector_bytes + max(head_bytes, adam_bytes + max(layer_bytes, embedding_bytes))
     kept_bytes = 4 * vector_bytes + _count_input_bytes(dimensions)
     kept_bytes -= _estimate_pinned_bytes(dimensions, placement)
     return kept_bytes + max(head_bytes, layer_bytes, embedding_bytes, adam_bytes)
@@ -85,10 +95,10 @@ def _estimate_layer_test_bytes(dimensions: Dimensions) -> int:
 
 
 def _estimate_pinned_bytes(dimensions: Dimensions, placement: Placement) -> int:
-    vector_bytes = 4 * dimensions.parameter_count
-    gradient_bytes = vector_bytes + _count_input_bytes(dimensions)
-    moment_bytes = 2 * vector_bytes * placement.offloads_moments
-    return moment_bytes + gradient_bytes * placement.offloads_gradients
+    moment_bytes = 8 * dimensions.parameter_count * placement.offloads_moments
+    # Two float32 tensors and one of bfloat16 per layer. PyTorch rounds each up to a power of two.
+    unit_bytes = 1 << (2 * dimensions.width * dimensions.token_count - 1).bit_length()
+    return moment_bytes + 5 * unit_bytes * dimensions.layer_count * placement.repeats_gradients
 
 
 def _count_input_bytes(dimensions: Dimensions) -> int:

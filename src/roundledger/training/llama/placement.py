@@ -11,6 +11,8 @@ SEGMENT_SIZE = 2**23
 TRANSFER_SIZE, GPU_THREAD_COUNT = 2**22, 8
 # The head's products cover this many tokens, or this many entries of the vocabulary, at a time.
 HEAD_SLICE_TOKENS, HEAD_SLICE_ENTRIES = 512, 8192
+# The embedding's gradient is summed in int64, for this many columns at a time.
+EMBEDDING_SLICE_COLUMNS = 512
 
 
 class Placement(StrEnum):
@@ -20,16 +22,16 @@ class Placement(StrEnum):
     # From here on, the backward pass computes each layer's activations again.
     RECOMPUTE = "recompute"
     HOST_MOMENTS = "host-moments"
-    # The gradients and the layers' inputs are in main memory too.
-    HOST_GRADIENTS = "host-gradients"
+    # No gradient is kept: one backward pass gives the norm, and a second one the update.
+    TWO_PASSES = "two-passes"
 
     @property
     def offloads_moments(self) -> bool:
-        return self in (Placement.HOST_MOMENTS, Placement.HOST_GRADIENTS)
+        return self in (Placement.HOST_MOMENTS, Placement.TWO_PASSES)
 
     @property
-    def offloads_gradients(self) -> bool:
-        return self is Placement.HOST_GRADIENTS
+    def repeats_gradients(self) -> bool:
+        return self is Placement.TWO_PASSES
 
 
 def parse_device(device: str) -> tuple[str, Placement]:
