@@ -7,7 +7,8 @@ from roundledger.harness.checker.interpreter import LedgerInterpreter
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import ViolationLog
 from roundledger.harness.decisions import derive_decisions
-from roundledger.ledger import presumptions, transition
+from roundledger.ledger import disputes, presumptions, transition
+from roundledger.ledger.audits import presumed_passes
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.protocol import entries
 from roundledger.protocol.history import Finding, Offence
@@ -65,6 +66,38 @@ def test_referee_still_convicts_the_passer_of_a_presumed_fake():
     assert fake.signed_header in [case.header for case in list_cases(script.state)]
     script.reexecute_header(fake.signed_header)
     assert script.state.convictions[passer].offence is Offence.FALSE_PASS
+
+
+def test_passer_of_a_presumed_fake_is_convicted_after_its_round_is_final():
+    script, fake = run_incident()
+    [passer], header = fake.audits.auditor_indexes, fake.signed_header
+    presume_fakes(script)
+    finish_rounds(script)
+    assert script.state.final_round == 2
+    assert header in [case.header for case in list_cases(script.state)]
+    script.reexecute_header(header)
+    assert script.state.convictions[passer].offence is Offence.FALSE_PASS
+    assert not script.state.advisories and not list_violations(script, header.body)
+    assert header not in [case.header for case in list_cases(script.state)]
+
+
+def test_checker_demands_the_conviction_of_that_passer(monkeypatch):
+    script, fake = run_incident()
+    header = fake.signed_header
+    monkeypatch.setattr(disputes, "_list_passing_auditors", lambda *arguments: ())
+    presume_fakes(script)
+    finish_rounds(script)
+    script.reexecute_header(header)
+    assert "did not convict participant" in list_violations(script, header.body)
+
+
+def test_unjudged_presumed_passes_expire(monkeypatch):
+    monkeypatch.setattr(presumed_passes, "RETAINED_ROUND_COUNT", 1)
+    script, _ = run_incident()
+    presume_fakes(script)
+    finish_rounds(script)
+    kept = script.state.audits.presumed_passes
+    assert [item.header.body.slot.round_number for item in kept] == [2]
 
 
 @pytest.mark.parametrize("is_game_won", [False, True])

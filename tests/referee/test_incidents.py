@@ -11,6 +11,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Finding
 from roundledger.protocol.manifest import MILLION, PolicyV2
+from roundledger.protocol.probation import RequestTrial
 from roundledger.server.referee.cases import list_cases
 from roundledger.server.referee.late_audits import list_last_audits
 from roundledger.server.referee.settings import RefereeSettings
@@ -54,17 +55,13 @@ class Incident:
     def _record_entry(self, outcome):
         state = self.cluster.observer.state
         self.counts[type(outcome.command)] += not outcome.rejection
-        if isinstance(outcome.command, entries.Accept) and any(
-            item.body.executor_index in self.faulty_indexes for item in outcome.command.headers
-        ):
-            self.acceptance_ms = state.time_ms
         if any(item.log_index == state.log_index for item in state.convictions.values()):
             self.conviction_ms = state.time_ms
 
     def run(self, behaviors=WRONG_VALUE, export_path=None):
-        return self.cluster.loop.run(self._run_scenario(behaviors, export_path))
+        return self.cluster.loop.run(self.run_scenario(behaviors, export_path))
 
-    async def _run_scenario(self, behaviors, export_path):
+    async def run_scenario(self, behaviors, export_path=None):
         cluster = self.cluster
         cluster.start_nodes()
         self.referees = [node for name, node in cluster.nodes.items() if "referee" in name]
@@ -102,6 +99,28 @@ def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path
     assert report.final_rounds == state.last_round
 
 
+def test_idle_referee_judges_presumed_work_after_its_round_is_final(tmp_path):
+    incident = Incident(faulty_count=4, check_rounds=1)
+    late_verdicts, cluster = [], incident.cluster
+
+    def record_late_verdict(outcome):
+        if isinstance(outcome.command, entries.RecordVerdict) and not outcome.rejection:
+            slot = outcome.command.verdict.header.body.slot
+            late_verdicts.append(slot.round_number <= cluster.observer.state.final_round)
+
+    async def run_scenario():
+        await incident.run_scenario(WRONG_VALUE)
+        assert cluster.observer.state.audits.presumed_passes
+        await cluster.observer.wait_for_state(lambda state: not state.audits.presumed_passes)
+        await export_run(cluster.create_session("user"), cluster.run, tmp_path)
+
+    cluster.observer.listeners.append(record_late_verdict)
+    cluster.loop.run(run_scenario())
+    assert any(late_verdicts)
+    assert get_convictions(cluster.observer.state).keys() == incident.faulty_indexes
+    assert replay_export(tmp_path, reexecute=True).final_rounds == 8
+
+
 def test_one_conviction_is_checked_in_full():
     incident = Incident(faulty_count=1, check_rounds=0.1, last_round=7)
     state = incident.run((CorruptOperation(first_round=FIRST_FAULTY_ROUND), StaySilent()))
@@ -119,8 +138,7 @@ def test_referees_share_the_checks():
     assert max(counts) <= 0.8 * incident.counts[entries.RecordVerdict]
 
 
-def test_key_that_is_still_faulty_after_its_probation_is_convicted_after_one_execution():
-    """Its auditor would not even have sent a hint by then."""
+def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback():
     incident = Incident(faulty_count=1, check_rounds=0.55, last_round=14)
     start_participant = incident.cluster.start_participant
 
@@ -132,7 +150,8 @@ def test_key_that_is_still_faulty_after_its_probation_is_convicted_after_one_exe
     state = incident.run((CorruptOperation(first_round=2), StaySilent()))
     [return_entry] = state.audits.pardons[HONEST_COUNT]
     assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
-    assert incident.conviction_ms - incident.acceptance_ms < 0.7 * ROUND_MS
+    assert state.rollbacks[-1].log_index < return_entry.log_index
+    assert incident.counts[RequestTrial] == 1
 
 
 def create_script(host_count):
@@ -171,7 +190,7 @@ def test_new_round_waits_briefly_while_several_keys_hold_finality():
     assert not find_incident_blocker(script.state, script.time_ms)
 
 
-def test_keys_return_after_their_incident_and_few_per_round():
+def test_keys_return_after_their_incident():
     script = create_script(5)
     for index in range(4):
         header = script.get_header(4, index)
@@ -180,7 +199,7 @@ def test_keys_return_after_their_incident_and_few_per_round():
         script.time_ms += 500
     start_times = [item.start_ms for item in script.state.audits.probations.values()]
     last_conviction_ms = script.time_ms - 500
-    assert [item - last_conviction_ms for item in start_times] == [4_000, 4_000, 5_000, 4_000]
+    assert [item - last_conviction_ms for item in start_times] == [4_000] * 4
 
 
 def test_referee_runs_only_the_last_audits_of_an_overdue_round():

@@ -5,6 +5,7 @@ import dataclasses
 from msgspec.structs import replace
 
 from roundledger.harness import behaviors
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 from tests.simulation.configuration import RELIABLE_HOST_COUNT, ParticipantPlan
 
 # The range of the referee's time for one execution, in round lengths.
@@ -13,6 +14,8 @@ REFEREE_COMPUTE_SHARES = (0.5, 2)
 
 def add_incident(configuration, random):
     policy = configuration.policy
+    # The default policy, under which idle auditors raise the repeat rate.
+    policy = replace(policy, audit=random.choice([policy.audit, AuditPolicy(sample_ppm=MILLION)]))
 
     def draw_plan():
         first_round = random.randint(2, 5)

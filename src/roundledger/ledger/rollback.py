@@ -16,8 +16,6 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.probation import ProbationStatus
 
-RETURNS_PER_ROUND = 2
-
 
 def roll_back(
     state: LedgerState, first_round: RoundNumber, first_tainted_round: RoundNumber | None
@@ -94,12 +92,10 @@ def rederive_rounds(
 
 
 def _postpone_probations(state: LedgerState) -> None:
-    """Keys return after an incident, and so few per round that the referee checks them in time."""
-    probations, policy = state.audits.probations.values(), state.policy
-    pending = [item for item in probations if item.status is ProbationStatus.PENDING]
-    for position, probation in enumerate(pending):
-        delay_ms = policy.window_ms + position // RETURNS_PER_ROUND * policy.round_ms
-        probation.start_ms = max(probation.start_ms, state.time_ms + delay_ms)
+    """Keys return after an incident, because their trials need the referee."""
+    for probation in state.audits.probations.values():
+        if probation.status is ProbationStatus.PENDING:
+            probation.start_ms = max(probation.start_ms, state.time_ms + state.policy.window_ms)
 
 
 def apply_convictions(

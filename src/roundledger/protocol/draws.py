@@ -5,12 +5,13 @@ from enum import StrEnum
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import NamedRecord, Record, Unsigned
 from roundledger.protocol.identifiers import (
     ContributionField,
     ParticipantField,
     RoundField,
 )
+from roundledger.protocol.manifest import PartsPerMillion
 
 
 class AuditTimeout(Record, frozen=True):
@@ -33,6 +34,16 @@ class UpdateAuditors(Record, frozen=True, tag="auditors"):
     offline: tuple[ParticipantField, ...] = ()
     timeouts: tuple[AuditTimeout, ...] = ()
     weights: tuple[AuditorWeight, ...] = ()
+
+
+class RepeatRate(NamedRecord, frozen=True, kw_only=True):
+    repeat_ppm: PartsPerMillion = 0
+
+
+class SetRepeatRate(Record, frozen=True, tag="repeat_rate"):
+    """The share of repeats for which auditors have time, in rounds that have never opened."""
+
+    rate: RepeatRate
 
 
 class DrawKind(StrEnum):

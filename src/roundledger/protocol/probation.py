@@ -2,6 +2,7 @@
 
 from enum import StrEnum
 
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import NamedRecord, Record, Unsigned
 from roundledger.protocol.identifiers import ParticipantField
 
@@ -25,6 +26,16 @@ class StartProbation(Record, frozen=True, tag="start_probation"):
     """Ends a conviction like a pardon, and makes the key's pending probation active."""
 
     target: ProbationTarget
+
+
+class Trial(NamedRecord, frozen=True, kw_only=True):
+    header: SignedHeader
+
+
+class RequestTrial(Record, frozen=True, tag="trial"):
+    """Asks the referee to re-execute a returned key's header before any round accepts it."""
+
+    trial: Trial
 
 
 class InheritedProbation(NamedRecord, frozen=True, kw_only=True):

@@ -20,8 +20,13 @@ from tests.oracle.frozen.audits.pardons import (
     is_slot_pardoned,
     record_disproved_pass,
 )
+from tests.oracle.frozen.audits.presumed_passes import (
+    discard_presumed_passes,
+    list_presumed_passers,
+)
 from tests.oracle.frozen.audits.probation import grant_probation
 from tests.oracle.frozen.audits.rechecks import complete_recheck, has_recheck
+from tests.oracle.frozen.audits.trials import complete_trial, has_trial
 from tests.oracle.frozen.rollback import apply_convictions
 from tests.oracle.frozen.state import (
     ChallengeLimitError,
@@ -49,7 +54,7 @@ def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[Particip
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
     for contribution in _list_contributions(state, header):
         auditors.update(audit_hooks.list_liable_auditors(state, contribution))
-    return tuple(sorted(auditors))
+    return tuple(sorted(auditors.union(list_presumed_passers(state, header))))
 
 
 def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
@@ -272,7 +277,9 @@ def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
 def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
-    if header.slot.round_number <= state.final_round and not (disputes or command.final_slot):
+    is_presumed = bool(list_presumed_passers(state, header))
+    is_identified = disputes or command.final_slot or is_presumed
+    if header.slot.round_number <= state.final_round and not is_identified:
         raise RejectedCommandError("a verdict on a final round needs a dispute or a final_slot")
     if verdict.reexecution is None and needs_reexecution(state, header, verdict.fraud_proofs):
         raise RejectedCommandError("fraud_proofs do not settle the header without a re-execution")
@@ -282,7 +289,11 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         for contribution in _list_contributions(state, header)
     )
     completes_audit |= verdict.reexecution is not None and (
-        has_recheck(state, header) or has_final_audit(state, header) or is_replayable(state, header)
+        has_recheck(state, header)
+        or has_final_audit(state, header)
+        or is_replayable(state, header)
+        or has_trial(state, header)
+        or is_presumed
     )
     has_finding = list_convictions(state, command) or _needs_advisory(state, command)
     if not (has_finding or disputes or completes_audit):
@@ -308,6 +319,9 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
     complete_recheck(state, header, verdict.reexecution == get_claimed_result(header), is_final)
     discard_settled_audits(state)
+    if verdict.reexecution:
+        complete_trial(state, header)
+        discard_presumed_passes(state, header)
     round_ = state.rounds.get(header.slot.round_number)
     disproved = round_.select_influential(contributions) if round_ and is_false else []
     if convictions or disproved:

@@ -4,7 +4,9 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.history import Finding, Variation
 from tests.oracle.frozen.audits import hooks as audit_hooks
 from tests.oracle.frozen.audits.final_audits import discard_settled_audits
+from tests.oracle.frozen.audits.presumed_passes import discard_presumed_passes
 from tests.oracle.frozen.audits.rechecks import complete_recheck
+from tests.oracle.frozen.audits.trials import complete_trial, list_trials
 from tests.oracle.frozen.rollback import remove_varying_slot
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
@@ -24,10 +26,15 @@ def record_variation(state: LedgerState, slot: Slot) -> None:
     suspicions = [item for item in state.suspicions if item.first.body.slot != slot]
     is_open = len(disputes) < len(state.disputes) or len(suspicions) < len(state.suspicions)
     is_open |= any(i.target.header.body.slot == slot for i in state.audits.final_audits.values())
-    if not (records or rechecked or is_open):
+    unheld = (*list_trials(state), *(item.header for item in state.audits.presumed_passes))
+    tried = [item.body for item in unheld if item.body.slot == slot]
+    if not (records or rechecked or tried or is_open):
         raise RejectedCommandError("the slot is already settled")
     for header in rechecked:
         complete_recheck(state, header, is_correct=False)
+    for header in tried:
+        complete_trial(state, header)
+        discard_presumed_passes(state, header)
     state.disputes, state.suspicions = disputes, suspicions
     state.variations.append(Variation(state.log_index, slot))
     discard_settled_audits(state)

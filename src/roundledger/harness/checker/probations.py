@@ -5,9 +5,10 @@ from collections.abc import Set
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.final_audits import FinalAuditBatch, RequestFinalAudits
 from roundledger.protocol.orders import Pardon
-from roundledger.protocol.probation import InheritProbation, StartProbation
+from roundledger.protocol.probation import InheritProbation, RequestTrial, StartProbation
 
 # After a pardon or the start of a probation, this many contributions are audited twice.
 PROBATION_CONTRIBUTION_COUNT = 32
@@ -40,6 +41,8 @@ class ProbationRules:
                 self._offered_indexes.add(inherited.participant_index)
                 if inherited.is_active:
                     self._timeline.probation_indexes[inherited.participant_index] = [log_index]
+            case RequestTrial(trial):
+                self._check_trial(trial.header.body, log_index)
             case RequestFinalAudits(batch):
                 self._check_final_audits(batch, log_index)
 
@@ -70,6 +73,15 @@ class ProbationRules:
     def _end_probation(self, index: int, log_index: int) -> None:
         if self._timeline.is_on_probation(index, log_index):
             self._timeline.probation_indexes[index].append(log_index)
+
+    def _check_trial(self, header: Header, log_index: int) -> None:
+        timeline, index = self._timeline, header.executor_index
+        timeline.trial_indexes[header] = log_index
+        if not (
+            timeline.is_on_probation(index, log_index) and timeline.is_admissible(header, log_index)
+        ):
+            message = f"{log_index=} tries {header.slot}, which no key on probation can fill"
+            self._log.add_violation(Check.REQUIRED_AUDITS, message)
 
     def _check_final_audits(self, batch: FinalAuditBatch, log_index: int) -> None:
         timeline, final_round = self._timeline, self._timeline.states[-1].final.round_number

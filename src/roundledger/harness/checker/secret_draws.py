@@ -2,13 +2,15 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from roundledger.harness.checker.draws import Draws
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.draws import DrawAudits, DrawKind
+from roundledger.protocol.draws import DrawAudits, DrawKind, SetRepeatRate
 from roundledger.protocol.manifest import MILLION, Coverage
 from roundledger.protocol.orders import ReplaceBeacon
 
@@ -20,7 +22,7 @@ class SecretDraws(Draws):
     def __init__(self, timeline: Timeline, log: ViolationLog) -> None:
         super().__init__(timeline)
         self._log = log
-        self._next_undrawn_id = 0
+        self._next_undrawn_id = self._repeat_ppm = 0
         # The secrets of this round and of all before it are public.
         self._revealed_round = 0
 
@@ -42,6 +44,13 @@ class SecretDraws(Draws):
                 self._apply_draws(command, log_index)
             case entries.ApplyOrder(order) if isinstance(order.body.action, ReplaceBeacon):
                 self._revealed_round = final_round
+            case SetRepeatRate(rate):
+                self._repeat_ppm = rate.repeat_ppm
+                if self._timeline.revision_2_index > log_index:
+                    message = f"{log_index=} sets a repeat rate, although revision 2 does not apply"
+                    self._log.add_violation(Check.BEACON_DRAWS, message)
+            case entries.OpenRound(number) if len(self._timeline.attempts[number]) == 1:
+                self._raise_repeat_rate(self._timeline.attempts[number][0])
             case entries.RevealBeacon():
                 self._revealed_round += 1
                 if self._revealed_round > final_round + 1:
@@ -84,6 +93,12 @@ class SecretDraws(Draws):
                 if accepted.is_own and host not in covered_hosts:
                     yield f"no pass covers the block of host {host}"
 
+    def _raise_repeat_rate(self, attempt: RoundAttempt) -> None:
+        policy = attempt.audit_policy
+        if policy.sample_ppm == MILLION and policy.best_effort and policy.repeat_ppm:
+            repeat_ppm = max(policy.repeat_ppm, self._repeat_ppm)
+            attempt.audit_policy = replace(policy, repeat_ppm=repeat_ppm)
+
     def _apply_draws(self, command: DrawAudits, log_index: int) -> None:
         timeline = self._timeline
         self._next_undrawn_id = max(self._next_undrawn_id, command.next_undrawn_id)
@@ -101,7 +116,10 @@ class SecretDraws(Draws):
         for repeat in command.repeats:
             accepted = timeline.find_contribution(repeat.contribution_id)
             if accepted and accepted.awaits_repeat_draw:
-                accepted.needs_repeat, accepted.awaits_repeat_draw = repeat.is_repeated, False
+                # Offline replay checks the draws of lower rates.
+                policy = timeline.attempts[accepted.header.slot.round_number][-1].audit_policy
+                accepted.needs_repeat = repeat.is_repeated or policy.repeat_ppm == MILLION
+                accepted.awaits_repeat_draw = False
         for draw in command.draws:
             is_public = (
                 timeline.states[-1].final.round_number < draw.round_number <= self._revealed_round

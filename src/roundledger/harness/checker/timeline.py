@@ -57,6 +57,8 @@ class Timeline:
         # The attempts that are not rolled back, by round number.
         self.lineage = [initial]
         self.members: dict[int, Member] = {}
+        # By header: the log index of its latest trial.
+        self.trial_indexes: dict[Header, int] = {}
         # By participant index. The invites of one operator share their key.
         self.invite_keys: dict[int, PublicKey] = {}
         # The participant index of each redeemed invite id.

@@ -76,7 +76,10 @@ class VerdictRules:
             verdict_index, _ = timeline.disproved_passes.get((index, slot), (log_index, 0))
             return (index, slot) in timeline.convicted_slots or verdict_index < log_index
         accept_indexes = (item.accept_index for item in timeline.list_acceptances(header))
-        is_new = is_verdict and max(accept_indexes, default=0) > pardon_index
+        is_new = (
+            is_verdict
+            and max((*accept_indexes, timeline.trial_indexes.get(header, 0))) > pardon_index
+        )
         if is_new and log_index > timeline.revision_index:
             return False
         is_old_round = timeline.find_attempt(slot.round_number, pardon_index) is not None
@@ -145,10 +148,11 @@ class VerdictRules:
                 # An earlier final round keeps only the passes that count.
                 is_kept = self._timeline.is_final_under_revision(header.slot.round_number)
                 known = accepted.signers if is_kept or not is_final else accepted.auditors
-                if not is_final or accepted.removal_index == NEVER:
+                is_held = accepted.removal_index == NEVER or accepted.is_presumed_false
+                if not is_final or is_held:
                     is_revised = log_index > self._timeline.revision_index
                     required |= known if is_revised else accepted.auditors
-                if is_disputed or not is_final or accepted.removal_index == NEVER:
+                if is_disputed or not is_final or is_held:
                     known |= accepted.voided_signers
                     self._record_disproved_passes(known, header, offenders, log_index)
             else:

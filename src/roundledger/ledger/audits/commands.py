@@ -10,6 +10,7 @@ from roundledger.ledger.audits import (
     rechecks,
     renewals,
     timeouts,
+    trials,
 )
 from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.audits.pool import invalidate_draws
@@ -20,13 +21,13 @@ from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
+from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     LogIndex,
     ParticipantIndex,
 )
-from roundledger.protocol.probation import StartProbation
+from roundledger.protocol.probation import RequestTrial, StartProbation
 
 AuditCommand = (
     entries.RevealBeacon
@@ -39,6 +40,8 @@ AuditCommand = (
     | RequestRechecks
     | RequestFinalAudits
     | StartProbation
+    | RequestTrial
+    | SetRepeatRate
 )
 
 
@@ -85,6 +88,12 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
         case StartProbation(target):
             probation.start_probation(state, target.participant_index)
             refresh_roles(state, target.participant_index)
+        case RequestTrial(trial):
+            trials.request_trial(state, trial.header)
+        case SetRepeatRate(rate):
+            if not state.rules.raises_repeat_rate:
+                raise RejectedCommandError("the repeat rate can be raised only under revision 2")
+            state.audits.pool.repeat_ppm = rate.repeat_ppm
         case entries.RenewBeacon() if draws_at_acceptance:
             renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:

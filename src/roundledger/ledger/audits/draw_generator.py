@@ -245,10 +245,10 @@ class DrawGenerator:
         secret = self._get_secret(state.last_opened_round)
         return hash_values("block-seed", state.run_id, secret, state.audits.block_draw_count)
 
-    def list_sharing_auditors(self) -> Integers:
-        """Return the rows of the ready auditors with a positive share."""
+    def list_shares(self) -> tuple[Integers, Integers]:
+        """Return the rows of the ready auditors, and their shares of a weighted draw."""
         pool = self._get_pool()
-        return pool.auditors[np.diff(pool.share_ends) > 0]
+        return pool.auditors, np.diff(pool.share_ends if len(pool.auditors) else [0])
 
     def draw_auditors(self, rows: Integers) -> list[Draw]:
         """Return the next counted draw of each. One that covers nobody has no auditors."""

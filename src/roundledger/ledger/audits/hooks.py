@@ -77,7 +77,7 @@ def replace_beacon(state: LedgerState, commitment: Digest) -> None:
 
 
 def _adopt_policy(state: LedgerState, audits: RoundAudits) -> None:
-    audits.policy = policy = state.audits.policy
+    audits.policy = policy = pool.build_round_policy(state)
     columns, row = audits.rows.locate_row()
     columns["is_fully_audited"][row] = policy.sample_ppm == MILLION
     columns["has_repeats"][row] = policy.repeat_ppm > 0

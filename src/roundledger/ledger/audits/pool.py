@@ -6,12 +6,14 @@ See journal/audits-at-acceptance.md for the attack that each rule prevents.
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec.structs import replace
 
 from roundledger.ledger.audits.state import AuditorPool
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 
 # No key's share exceeds this percentage of 1 / `compute_cap_size`.
 MAX_SHARE_PERCENT = 250
@@ -86,6 +88,18 @@ def compute_established_size(state: LedgerState, time_ms: int) -> int:
         return fleet_size
     peaks, count = state.audits.pool.established_peaks, _count_established(state)
     return min(fleet_size, find_peak(peaks, count, time_ms, state.policy.round_ms))
+
+
+def can_raise_repeat_rate(policy: AuditPolicy) -> bool:
+    """In a sampled round, idle capacity is better spent on unaudited contributions."""
+    return policy.sample_ppm == MILLION and policy.best_effort and policy.repeat_ppm > 0
+
+
+def build_round_policy(state: LedgerState) -> AuditPolicy:
+    """Return the audit policy of a round that opens now."""
+    policy, repeat_ppm = state.audits.policy, state.audits.pool.repeat_ppm
+    is_raised = can_raise_repeat_rate(policy) and repeat_ppm > policy.repeat_ppm
+    return replace(policy, repeat_ppm=repeat_ppm) if is_raised else policy
 
 
 def invalidate_draws(state: LedgerState) -> None:

@@ -50,6 +50,7 @@ def start_probation(state: LedgerState, index: ParticipantIndex) -> None:
     end_conviction(state, index)
     probation = state.audits.probations[index]
     probation.status, probation.start_index = ProbationStatus.ACTIVE, state.log_index
+    probation.needs_trial = True
 
 
 def check_inherited_probation(state: LedgerState, inherited: InheritedProbation) -> None:

@@ -14,7 +14,7 @@ from roundledger.ledger.table.mappings import AuditQueues, AuditSet
 from roundledger.ledger.table.storage import RoundRows, Table
 from roundledger.ledger.table.views import Audit as Audit
 from roundledger.protocol.beacon import ChainDerivation
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import Recheck
 from roundledger.protocol.final_audits import FinalAuditTarget
@@ -94,6 +94,8 @@ class AuditorPool(Struct):
     established_size: int = 0
     weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
+    # Of the latest `SetRepeatRate`.
+    repeat_ppm: int = 0
 
 
 class DisprovedPass(Struct, frozen=True):
@@ -102,12 +104,23 @@ class DisprovedPass(Struct, frozen=True):
     conviction_index: int
 
 
+class PresumedPass(Struct, frozen=True):
+    """A struck contribution of a final round that has passers, and was presumed false."""
+
+    header: SignedHeader
+    stripe_weights: tuple[Digest, ...]
+    auditor_indexes: tuple[ParticipantIndex, ...]
+
+
 class Probation(Struct):
     status: ProbationStatus
     # The ledger time from which a pending one can start.
     start_ms: int = 0
     # The entry that started it in this run, or 0.
     start_index: int = 0
+    # From that entry until the referee has re-executed a `trial_header`.
+    needs_trial: bool = False
+    trial_header: SignedHeader | None = None
 
 
 class FinalRange(Struct):
@@ -147,6 +160,7 @@ class AuditState(Struct):
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
     rechecked_hosts: dict[RoundNumber, list[ParticipantIndex]] = field(default_factory=dict)
+    presumed_passes: list[PresumedPass] = field(default_factory=list)
     final_ranges: list[FinalRange] = field(default_factory=list)
     # By header digest.
     final_audits: dict[bytes, FinalAudit] = field(default_factory=dict)

@@ -30,7 +30,8 @@ class FreeCapacity:
     ) -> None:
         self._table, self._generator = state.table, generator
         is_depleted = is_pool_depleted(state.audits.pool)
-        has_share = np.isin(auditors, [] if is_depleted else generator.list_sharing_auditors())
+        ready, shares = generator.list_shares()
+        has_share = np.isin(auditors, [] if is_depleted else ready[shares > 0])
         auditors, capacities = auditors[has_share], capacities[has_share]
         queued = list_queued_audits(state.table)
         counts = capacities - queued.count_by_auditor(queued.is_required)[auditors]

@@ -14,6 +14,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import Integers
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.queues import list_queued_audits
+from roundledger.planning.audits.repeats import select_repeat_ppm
 from roundledger.planning.audits.timeouts import TimeoutPlanner
 from roundledger.planning.audits.weights import DUE_SHARE, Devices, compute_idle_capacities
 from roundledger.protocol.draws import AuditorWeight, UpdateAuditors
@@ -43,6 +44,8 @@ class AuditorTracker:
         self._next_update_ms = 0
         self._weighted_round = state.last_opened_round
         self._has_progressed = True
+        # For the next round that opens.
+        self.repeat_ppm = state.audits.pool.repeat_ppm
 
     def observe_command(self, command: Command) -> None:
         self._has_progressed |= not isinstance(command, UpdateAuditors | Tick)
@@ -115,15 +118,18 @@ class AuditorTracker:
         ]
         host_count = max(1, *(len(round_.host_indexes) for round_ in state.rounds.values()))
         audit_count = max(1, host_count * policy.sample_ppm / MILLION)
-        audit_count *= 1 + policy.repeat_ppm / MILLION
+        max_share = max(MAX_SHARE_PERCENT / 100 / compute_cap_size(pool), 1.1 / len(pool.ready))
+        fast_capacities = devices.compute_capacities(lengths)[devices.is_fast]
+        self.repeat_ppm = select_repeat_ppm(
+            state, auditors[devices.is_fast], fast_capacities, host_count, max_share
+        )
+        audit_count *= 1 + max(policy.repeat_ppm, self.repeat_ppm) / MILLION
         drawn_count = int(table.participants["drawn_count"].sum())
         audit_count = min(2 * audit_count, max(audit_count, drawn_count))
-        max_count = audit_count * max(
-            MAX_SHARE_PERCENT / 100 / compute_cap_size(pool), 1.1 / len(pool.ready)
-        )
+        max_count = audit_count * max_share
         # The keys that this leader has not measured keep their weights, and their part of the work.
         audit_count *= len(auditors) / len(pool.ready)
-        fast_counts = np.minimum(max_count, devices.compute_capacities(lengths)[devices.is_fast])
+        fast_counts = np.minimum(max_count, fast_capacities)
         self._timeouts.lacks_capacity = bool(fast_counts.sum() < MIN_FAST_SHARE * audit_count)
         capacities = compute_idle_capacities(devices, lengths, audit_count, max_count)
         order = table.participants["participant_index"][auditors].argsort()

@@ -5,6 +5,7 @@ The leader chooses these auditors, so their passes never count. Their challenges
 
 from collections import Counter
 from collections.abc import Iterator, Set
+from contextlib import closing
 from itertools import islice
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ import numpy as np
 from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.audits.draw_inputs import build_draws
 from roundledger.ledger.audits.draws import can_assign
+from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.state import LedgerState
@@ -24,6 +26,7 @@ from roundledger.ledger.table.layout import (
     KindCode,
     Location,
     Mask,
+    ReasonCode,
     RowSet,
 )
 from roundledger.ledger.table.views import KINDS
@@ -34,6 +37,8 @@ from roundledger.planning.audits.answer_times import (
 )
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
+from roundledger.planning.audits.repeats import compute_optional_rate
+from roundledger.planning.audits.spares import SpareQueue
 from roundledger.planning.audits.weights import Devices
 from roundledger.protocol.draws import Draw
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
@@ -50,9 +55,7 @@ MAX_DUPLICATE_COUNT = 3
 # In round lengths: the assumed wait for the answer of an auditor that is overdue.
 OVERDUE_ANSWER_DELAY = 0.7
 # A slower host has too little slack for the step of a spare that delays its next slot.
-MAX_SPARE_DUTY = 0.55
-# Each of these audits costs the replicas a poll and a pass, like a required one.
-MAX_AUDITS_PER_SECOND = 250
+MAX_SPARE_DUTY = 0.75
 # The contributions tried for one auditor, and the auditors tried for one contribution.
 MAX_TRIAL_COUNT = 8
 
@@ -86,8 +89,7 @@ class IdleWork:
         self._predictor = AnswerPredictor(state)
         self._unanswered_ids = np.zeros(0, np.int64)
         self._duplicate_counts: Counter[int] = Counter()
-        # Parts of two arrays: the ids of contributions with one pass, and their secret numbers.
-        self._unrepeated: list[tuple[Integers, Integers]] = []
+        self._spares = SpareQueue(state, generator)
         self._last_plan_ms = state.time_ms
         # These are renewed for each round, and once per round length while none opens.
         self._period = (0, 0)
@@ -101,18 +103,17 @@ class IdleWork:
     def add_unanswered(self, rows: Integers, time_ms: int) -> None:
         table = self._state.table
         self._predictor.record_acceptances(table.contributions["executor"][rows], time_ms)
+        self._spares.record_shares()
         ids = self._select_enabled(rows, includes_sampled=True) + table.first_id
         self._unanswered_ids = np.concatenate((self._unanswered_ids, ids))
 
     def add_unrepeated(self, rows: Integers) -> None:
         """In a sampled round, idle capacity is better spent on unaudited contributions."""
         if len(rows := self._select_enabled(rows, includes_sampled=False)):
-            # Halved, so that they fit a signed array.
-            numbers = (self._generator.compute_numbers("spare", rows) // 2).astype(np.int64)
-            self._unrepeated.append((rows + self._state.table.first_id, numbers))
+            self._spares.add_rows(rows)
 
     def clear_spare_order(self) -> None:
-        self._unrepeated.clear()
+        self._spares.clear_rows()
 
     def plan_draws(self, time_ms: int, busy_indexes: Set[ParticipantIndex]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
@@ -124,13 +125,16 @@ class IdleWork:
             return []
         self._last_plan_ms = time_ms
         self._start_period(time_ms)
-        # An available auditor has no audit that is more urgent than a spare.
         queued = list_queued_audits(table)
-        is_urgent = queued.is_required & (queued.assignments["kind"] != KindCode.SPARE.value)
+        # A duplicate would start at once at an available auditor.
+        is_deferred = table.contributions["audit_reason"][queued.rows] == ReasonCode.REPEAT.value
+        is_deferred &= queued.round_numbers + DEFERRED_ROUND_COUNT > state.last_opened_round
+        is_deferred |= queued.assignments["kind"] == KindCode.SPARE.value
+        is_urgent = queued.is_required & ~is_deferred
         is_available = table.participants["is_ready"] & (queued.count_by_auditor(is_urgent) == 0)
         is_available &= table.select_participants(self._live_indexes)
         is_available &= ~table.select_participants(busy_indexes)
-        max_count = 1 + MAX_AUDITS_PER_SECOND * elapsed_ms // 1000
+        max_count = 1 + int(compute_optional_rate(state) * elapsed_ms / 1000)
         choices = list(islice(self._iterate_duplicates(time_ms, queued, is_available), max_count))
         is_available[[choice.auditor for choice in choices]] = False
         # During a re-derivation, idle hosts are needed as substitutes.
@@ -172,14 +176,8 @@ class IdleWork:
             if not state.audits.pool.weights.get(index)
             and state.participants[index].enroll_index < seal_index
         )
-        self._unrepeated = [self._join_unrepeated()]
+        self._spares.start_period()
         self._list_unanswered()
-
-    def _join_unrepeated(self) -> tuple[Integers, Integers]:
-        empty = np.zeros(0, np.int64)
-        ids, numbers = map(np.concatenate, zip((empty, empty), *self._unrepeated, strict=True))
-        is_held = ids >= self._state.table.first_id
-        return ids[is_held], numbers[is_held]
 
     def _list_unanswered(self) -> Integers:
         """Also forget the others."""
@@ -272,20 +270,12 @@ class IdleWork:
         ]
         if not state.rounds[state.last_opened_round].has_roster:
             idle = self._list_without_slot(idle, state.last_opened_round)
-        if not (len(idle) and self._unrepeated):
-            return []
-        auditors, (ids, numbers) = (
-            idle[counts[idle].argsort(kind="stable")].tolist(),
-            self._join_unrepeated(),
-        )
-        order, choices, used_count = numbers.argsort(), list[_Choice](), 0
-        while auditors and len(choices) < max_count and used_count < len(order):
-            row, used_count = ids.item(order[used_count]) - table.first_id, used_count + 1
-            is_filled = table.columns["location"][row] == Location.SLOT
-            if is_filled and (choice := self._take_auditor(row, KindCode.SPARE, auditors)):
-                counts[choice.auditor] += 1
-                choices.append(choice)
-        self._unrepeated = [(ids[order[used_count:]], numbers[order[used_count:]])]
+        auditors, choices = idle[counts[idle].argsort(kind="stable")].tolist(), list[_Choice]()
+        with closing(self._spares.take_rows()) as rows:
+            while auditors and len(choices) < max_count and (row := next(rows, None)) is not None:
+                if choice := self._take_auditor(row, KindCode.SPARE, auditors):
+                    counts[choice.auditor] += 1
+                    choices.append(choice)
         return choices
 
     def _iterate_probes(self) -> Iterator[_Choice]:

@@ -37,7 +37,15 @@ from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.idle_work import IdleWork
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
-from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, Selection
+from roundledger.protocol.draws import (
+    Draw,
+    DrawAudits,
+    DrawKind,
+    RepeatDraw,
+    RepeatRate,
+    Selection,
+    SetRepeatRate,
+)
 from roundledger.protocol.entries import Accept, Command, RenewBeacon, RevealBeacon
 from roundledger.protocol.probation import ProbationTarget, StartProbation
 
@@ -110,6 +118,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
+        if self._tracker.repeat_ppm != pool.repeat_ppm:
+            yield SetRepeatRate(RepeatRate(repeat_ppm=self._tracker.repeat_ppm))
         for index in iterate_due_probations(state, time_ms):
             yield StartProbation(ProbationTarget(participant_index=index))
         if equivocation := find_overdue_suspicion(state, time_ms):

@@ -6,13 +6,12 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
-from roundledger.ledger.audits.hooks import has_pending_audit
 from roundledger.ledger.audits.pardons import list_replayable_records
+from roundledger.ledger.audits.trials import list_trials
 from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.identifiers import RoundNumber
 from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
 from roundledger.server.referee.struck_work import list_presumed_headers, list_unchecked_work
 
@@ -58,7 +57,6 @@ def list_cases(
     suspected: Iterable[Case] = (),
     hinted: Iterable[Case] = (),
     share: Share = WHOLE_SHARE,
-    checks_probation: bool = False,
 ) -> list[Case]:
     """Put first what is most likely a fake on which hosts are training, then what holds finality.
 
@@ -80,7 +78,6 @@ def list_cases(
     urgent_groups = (
         (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
-        map(build_case, _iterate_first_probation_work(state) if checks_probation else ()),
         disputed[_Urgency.HOLDS_ROUNDS],
         sorted(holding, key=lambda case: case.slot.round_number),
         disputed[_Urgency.HOLDS_NOTHING],
@@ -107,10 +104,18 @@ def list_cases(
         islice(map(build_case, iterate_skipped_audits(state)), MAX_AUDIT_CASES),
         suspected,
         hinted,
+        share.order_cases(map(build_case, list_trials(state))),
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
+        islice(share.order_cases(_iterate_final_presumptions(state)), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
+
+
+def _iterate_final_presumptions(state: LedgerState) -> Iterator[Case]:
+    for item in state.audits.presumed_passes:
+        if not has_removed_data(state, item.header.body.slot):
+            yield Case(item.header, item.stripe_weights)
 
 
 def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:
@@ -120,17 +125,3 @@ def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:
         return _Urgency.HOLDS_ROUNDS if has_passer else _Urgency.HOLDS_NOTHING
     is_discredited = dispute.challenge.body.challenger_index in state.convictions
     return _Urgency.HOLDS_ROUNDS if is_discredited else _Urgency.UNDECIDED
-
-
-def _iterate_first_probation_work(state: LedgerState) -> Iterator[SignedHeader]:
-    """A machine that is still faulty is then convicted before hosts train on its update."""
-    for index in filter(state.audits.is_on_probation, state.audits.probations):
-        return_round = (
-            state.audits.pardons[index][-1].last_round if index in state.audits.pardons else 0
-        )
-        # It may return in time for the open round.
-        rounds = (state.rounds.get(RoundNumber(return_round + offset)) for offset in (0, 1))
-        records = (round_.find_contribution(index) for round_ in filter(None, rounds))
-        item = next(filter(None, records), None)
-        if item and not item.is_reexecuted and has_pending_audit(state, item):
-            yield item.signed_header

@@ -7,7 +7,6 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from roundledger.client.auditor import needs_head_start
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.reference import ReferenceMismatchError
 from roundledger.ledger.audits.rechecks import can_request_recheck
@@ -184,16 +183,9 @@ class Referee:
         while True:
             self._job_event.clear()
             suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
-            checks_probation = needs_head_start(self.engine, self.state.policy.round_ms)
             cases = [
                 *self._suspect_cases,
-                *list_cases(
-                    self.state,
-                    suspected,
-                    self._hints.list_cases(),
-                    self._get_share(),
-                    checks_probation,
-                ),
+                *list_cases(self.state, suspected, self._hints.list_cases(), self._get_share()),
             ]
             self._evaluator.order_cases(self._reports.append_case(cases))
             self._confirmer.round_ms = self.state.policy.round_ms

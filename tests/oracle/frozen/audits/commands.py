@@ -6,14 +6,22 @@ from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
+from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     LogIndex,
     ParticipantIndex,
 )
-from roundledger.protocol.probation import StartProbation
-from tests.oracle.frozen.audits import draws, final_audits, passes, probation, rechecks, renewals
+from roundledger.protocol.probation import RequestTrial, StartProbation
+from tests.oracle.frozen.audits import (
+    draws,
+    final_audits,
+    passes,
+    probation,
+    rechecks,
+    renewals,
+    trials,
+)
 from tests.oracle.frozen.audits.lifecycle import is_fully_audited, select_contribution
 from tests.oracle.frozen.audits.pool import invalidate_draws
 from tests.oracle.frozen.audits.version1 import assignment, selection
@@ -31,6 +39,8 @@ AuditCommand = (
     | RequestRechecks
     | RequestFinalAudits
     | StartProbation
+    | RequestTrial
+    | SetRepeatRate
 )
 
 
@@ -77,6 +87,12 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
         case StartProbation(target):
             probation.start_probation(state, target.participant_index)
             refresh_roles(state, target.participant_index)
+        case RequestTrial(trial):
+            trials.request_trial(state, trial.header)
+        case SetRepeatRate(rate):
+            if not state.rules.raises_repeat_rate:
+                raise RejectedCommandError("the repeat rate can be raised only under revision 2")
+            state.audits.pool.repeat_ppm = rate.repeat_ppm
         case entries.RenewBeacon() if draws_at_acceptance:
             renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:

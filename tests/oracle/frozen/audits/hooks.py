@@ -1,5 +1,7 @@
 """Everything that the other rules of the ledger tell the audits, or ask of them."""
 
+from msgspec.structs import replace
+
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.enrollment import Invite
@@ -8,7 +10,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.manifest import AuditPolicy
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 from tests.oracle.frozen.audits import draws, final_audits, pool
 from tests.oracle.frozen.audits.coverage import extend_coverage, is_covered
 from tests.oracle.frozen.audits.lifecycle import (
@@ -17,6 +19,7 @@ from tests.oracle.frozen.audits.lifecycle import (
     refresh_audit,
 )
 from tests.oracle.frozen.audits.pardons import is_round_pardoned, record_unpardoned_header
+from tests.oracle.frozen.audits.presumed_passes import keep_presumed_passes
 from tests.oracle.frozen.audits.probation import exhaust_violated_probations, find_inherited_count
 from tests.oracle.frozen.audits.standing import find_standing_blocker
 from tests.oracle.frozen.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
@@ -58,7 +61,10 @@ def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundA
         older.audits.deck = None
     previous = state.rounds.get(RoundNumber(round_number - 1))
     deck = pool.build_deck(state, previous.audits.deck if previous else None)
-    return RoundAudits(state.audits.policy, deck=deck)
+    policy = state.audits.policy
+    if policy.sample_ppm == MILLION and policy.best_effort and policy.repeat_ppm:
+        policy = replace(policy, repeat_ppm=max(policy.repeat_ppm, state.audits.pool.repeat_ppm))
+    return RoundAudits(policy, deck=deck)
 
 
 def record_acceptance(state: LedgerState, round_: Round, contribution: Contribution) -> None:
@@ -225,6 +231,7 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
 def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
     final_audits.record_final_work(state, round_)
+    keep_presumed_passes(state, round_)
     for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)

@@ -1,11 +1,13 @@
 """The headers that aggregators have reported durable and the ledger has not accepted."""
 
+from collections.abc import Callable
+
 from msgspec import Struct
 
 from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.evidence import EquivocationProof
 
 _IGNORED_ADMISSIONS = (
@@ -29,6 +31,8 @@ class PendingHeaders:
     """
 
     def __init__(self, state: LedgerState) -> None:
+        # By the latest `take_admissible`.
+        self.withheld: list[SignedHeader] = []
         self._state = state
         self._all_stripes = (1 << state.manifest.recipe.stripe_count) - 1
         # By (slot, executor index).
@@ -56,13 +60,20 @@ class PendingHeaders:
     def count_unjudged(self) -> int:
         return len(self._unjudged)
 
-    def take_admissible(self) -> tuple[SignedHeader, ...]:
-        unjudged, self._unjudged = self._unjudged, {}
-        return tuple(
-            pending.signed_header
-            for pending in unjudged.values()
-            if self._judge_header(pending.signed_header) is Admission.ADMISSIBLE
-        )
+    def take_admissible(
+        self, must_wait: Callable[[Header], bool] = lambda _: False
+    ) -> tuple[SignedHeader, ...]:
+        """Keep those that `must_wait`, and judge them again at the next call."""
+        unjudged, self._unjudged, admissible = self._unjudged, {}, []
+        for key, pending in unjudged.items():
+            if self._judge_header(pending.signed_header) is not Admission.ADMISSIBLE:
+                continue
+            if must_wait(pending.signed_header.body):
+                self._unjudged[key] = pending
+            else:
+                admissible.append(pending.signed_header)
+        self.withheld = [pending.signed_header for pending in self._unjudged.values()]
+        return tuple(admissible)
 
     def take_equivocations(self) -> list[EquivocationProof]:
         proofs, self._equivocations = self._equivocations, {}

@@ -5,12 +5,14 @@ made from a state that includes all earlier plans, and whatever arrives meanwhil
 """
 
 from collections.abc import Iterable, Iterator, Sequence, Set
+from functools import partial
 from itertools import chain, takewhile
 
 import msgspec
 
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.pardons import precedes_pardon
+from roundledger.ledger.audits.trials import can_request_trial
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.transition import Outcome
@@ -21,6 +23,7 @@ from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
+from roundledger.planning.trials import must_await_trial
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.participation import Presence
@@ -29,6 +32,7 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
+from roundledger.protocol.probation import RequestTrial, Trial
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
@@ -169,6 +173,11 @@ class Planner:
             commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
         if signed_headers := self._take_due_headers(now_ms):
             commands.append(entries.Accept(signed_headers))
+        commands += (
+            RequestTrial(Trial(header=item))
+            for item in self._headers.withheld
+            if can_request_trial(self._state, item.body)
+        )
         if self.round_blocker is None:
             commands += [*self._plan_seals(now_ms, signed_headers), *self._plan_commits()]
         return commands or ([entries.Tick()] if self._needs_tick() else [])
@@ -206,7 +215,8 @@ class Planner:
                 interval_ms = int(remaining_ms * ACCEPT_INTERVAL_FRACTION)
         if interval_ms > 0 and now_ms < self._next_accept_ms:
             return ()
-        if signed_headers := self._headers.take_admissible():
+        must_wait = partial(must_await_trial, state, time_ms=self.clock.time_ms)
+        if signed_headers := self._headers.take_admissible(must_wait):
             max_interval_ms = max(MAX_ACCEPT_INTERVAL_MS, compute_batching_ms(state))
             self._next_accept_ms = now_ms + min(interval_ms, max_interval_ms)
         return signed_headers

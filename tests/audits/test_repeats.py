@@ -1,0 +1,117 @@
+"""Idle capacity raises the share of required repeats, and spare audits follow the shares."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from roundledger.ledger.audits.draw_generator import DrawGenerator
+from roundledger.ledger.table.layout import RowSet
+from roundledger.planning.audits.repeats import compute_optional_rate, select_repeat_ppm
+from roundledger.planning.audits.spares import SpareQueue
+from roundledger.protocol import entries
+from roundledger.protocol.draws import AuditorWeight, RepeatRate, SetRepeatRate, UpdateAuditors
+from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.orders import AmendAuditPolicy
+from tests.audits.script import AuditScript
+from tests.audits.test_presumptions import list_violations
+
+BASE_PPM = 100_000
+
+
+def create_script(host_count=8, auditor_count=8, revision=2, **audit_fields):
+    fields = {"repeat_ppm": BASE_PPM, "best_effort": True} | audit_fields
+    script = AuditScript(host_count, auditor_count, **fields)
+    script.apply(entries.ActivateRevision(revision))
+    return script
+
+
+def set_rate(script, repeat_ppm):
+    script.apply(SetRepeatRate(RepeatRate(repeat_ppm=repeat_ppm)))
+
+
+def test_rate_applies_only_to_rounds_that_have_never_opened_and_never_lowers_the_policy():
+    script = create_script()
+    script.planner.plan_commands = lambda time_ms: []
+    for repeat_ppm in (MILLION, 0, 0):
+        script.open_round()
+        set_rate(script, repeat_ppm)
+        script.accept_hosts()
+        script.seal_round()
+        script.apply(script.build_commit())
+    script.reexecute_header(script.get_header(1, 0))
+    rates = [round_.audits.policy.repeat_ppm for round_ in script.state.rounds.values()]
+    assert rates == [BASE_PPM, MILLION, BASE_PPM]
+
+
+@pytest.mark.parametrize("fields", [{"repeat_ppm": 0}, {"best_effort": False}, {"sample_ppm": 1}])
+def test_policy_without_optional_repeats_keeps_its_rate(fields):
+    script = create_script()
+    set_rate(script, MILLION)
+    script.apply_order(AmendAuditPolicy(policy := replace(script.state.audits.policy, **fields)))
+    assert script.open_round().audits.policy == policy
+
+
+def test_earlier_revision_rejects_the_entry():
+    command = SetRepeatRate(RepeatRate(repeat_ppm=MILLION))
+    create_script(revision=1).expect_rejection(command, "revision 2")
+
+
+def test_idle_auditors_pass_every_contribution_twice():
+    script = create_script()
+    for _ in range(4):
+        script.run_rounds()
+        script.answer_audits()
+    newest = script.state.rounds[4]
+    assert newest.audits.policy.repeat_ppm == MILLION
+    assert {len(item.audits.auditor_indexes) for item in newest.iterate_contributions()} == {2}
+    script.settle_rounds()
+    assert script.state.final_round == 4 and not list_violations(script, None)
+
+
+def select_rate(script, capacities, host_count=20):
+    auditors = script.state.table.find_participants(script.auditors[: len(capacities)])
+    return select_repeat_ppm(script.state, auditors, np.array(capacities), host_count, 2.5 / 20)
+
+
+def test_rate_follows_the_capacity_and_one_key_changes_it_by_its_cap_at_most():
+    script = create_script(auditor_count=20)
+    assert [select_rate(script, [count] * 20) for count in (1.5, 2.2, 3)] == [0, 500_000, MILLION]
+    assert select_rate(script, [1000] + [2.2] * 19) == 650_000
+    assert select_rate(script, [0] + [2.2] * 19) == 450_000
+
+
+def test_rate_stays_when_few_operators_would_leave_the_repeats_to_the_referee():
+    script = create_script(auditor_count=20)
+    keys = script.state.table.participants["invite_key"]
+    rows = script.state.table.find_participants(script.auditors)
+    keys[rows] = keys[rows[np.arange(20) % 3]]
+    assert select_rate(script, [100] * 20) == 0
+
+
+def test_extra_audits_of_a_large_fleet_share_one_limit():
+    script = create_script(auditor_count=20)
+    assert select_rate(script, [10_000] * 20, host_count=1_000) == 200_000
+    script.run_rounds()
+    set_rate(script, 600_000)
+    assert compute_optional_rate(script.state) == 250 - 8 * 0.5
+
+
+def test_passes_of_a_key_with_a_large_share_get_spare_audits_first():
+    script = create_script(host_count=200, auditor_count=10, repeat_ppm=0, best_effort=False)
+    state, heavy = script.state, script.auditors[:2]
+    weights = tuple(AuditorWeight(index, 1 + 2 * (index in heavy)) for index in script.auditors)
+    script.apply(UpdateAuditors(weights=weights))
+    round_ = script.open_round()
+    script.accept_hosts()
+    script.run_planner()
+    spares = SpareQueue(state, DrawGenerator(state, script.keyed_run.beacon.compute_value))
+    spares.record_shares()
+    script.answer_audits()
+    assert not state.table.count_members(RowSet.PENDING)
+    script.disconnect_auditors(heavy)  # Which ends their shares.
+    spares.add_rows(round_.list_rows())
+    passers = {item.row: item.audits.auditor_indexes[0] for item in round_.iterate_contributions()}
+    order = [passers[row] in heavy for row in spares.take_rows()]
+    assert Counter(order[:60]) == {True: 60} and len(order) == 200

@@ -1,0 +1,83 @@
+"""A returned key's header enters no sum before the referee has confirmed one."""
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.ledger.audits.trials import list_trials, needs_trial
+from roundledger.ledger.state import LedgerState
+from roundledger.planning.trials import must_await_trial
+from roundledger.protocol import entries
+from roundledger.protocol.probation import ProbationStatus, RequestTrial, Trial
+from tests.audits.test_presumptions import list_violations
+from tests.audits.test_probation import FAULTY, create_script, get_status, start_probation
+
+OTHERS = (1, 2, 3)
+
+
+def request_trial(script, variant="honest"):
+    header = script.build_header(FAULTY, variant)
+    script.apply(RequestTrial(Trial(header=header)))
+    return header
+
+
+def create_returned_script():
+    script = create_script()
+    start_probation(script)
+    script.open_round()
+    script.accept_hosts(OTHERS)
+    return script
+
+
+def test_false_trial_bans_the_key_without_a_rollback():
+    script = create_returned_script()
+    header, epoch = request_trial(script, "fake"), script.state.epoch
+    script.close_round()
+    script.open_round()
+    script.reexecute_header(header)
+    assert FAULTY in script.state.convictions and get_status(script) is ProbationStatus.EXHAUSTED
+    assert script.state.epoch == epoch and not list_trials(script.state)
+    assert "participant 0" not in list_violations(script, header.body)
+
+
+def test_trial_convicts_in_the_round_in_which_the_key_returns():
+    script = create_script()
+    script.run_rounds(fakes=[FAULTY])
+    script.reexecute_header(script.get_header(1, FAULTY))
+    script.close_round()
+    script.open_round()
+    script.advance_time(script.state.policy.window_ms)
+    script.reexecute_header(request_trial(script, "fake"))
+    assert FAULTY in script.state.convictions
+
+
+@pytest.mark.parametrize("has_result", [True, False])
+def test_correct_or_varying_trial_admits_the_key(has_result):
+    script = create_returned_script()
+    header = request_trial(script)
+    assert must_await_trial(script.state, header.body, script.time_ms)
+    if has_result:
+        script.reexecute_header(header)
+    else:
+        script.apply(entries.RecordVariation(header))
+    assert not must_await_trial(script.state, header.body, script.time_ms)
+    assert get_status(script) is ProbationStatus.ACTIVE and not list_trials(script.state)
+
+
+def test_key_has_one_trial_at_a_time_until_its_round_is_final():
+    script = create_returned_script()
+    script.expect_rejection(RequestTrial(Trial(header=script.build_header(1))), "needs no trial")
+    request_trial(script)
+    script.close_round()
+    script.open_round()
+    script.expect_rejection(RequestTrial(Trial(header=script.build_header(FAULTY))), "no trial")
+    script.settle_rounds()
+    assert needs_trial(script.state, FAULTY) and not list_trials(script.state)
+    assert [request_trial(script)] == list_trials(script.state)
+
+
+def test_round_that_needs_the_key_waits_for_its_trial_only_until_the_deadline(monkeypatch):
+    script = create_returned_script()
+    monkeypatch.setattr(LedgerState, "policy", replace(script.state.policy, min_contributions=4))
+    header, deadline_ms = script.build_header(FAULTY).body, script.state.open_round.deadline_ms
+    assert must_await_trial(script.state, header, deadline_ms - 1)
+    assert not must_await_trial(script.state, header, deadline_ms)

@@ -1,0 +1,35 @@
+"""Passes of presumed fakes that outlive their round, so that an idle referee still judges them."""
+
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.history import Finding
+from roundledger.protocol.identifiers import ParticipantIndex
+from tests.oracle.frozen.audits.state import PresumedPass
+from tests.oracle.frozen.state import LedgerState, Round
+
+# A record is dropped after this many further final rounds, because its inputs may be lost.
+RETAINED_ROUND_COUNT = 256
+
+
+def keep_presumed_passes(state: LedgerState, round_: Round) -> None:
+    """Call when `round_` becomes final."""
+    audits, min_round = state.audits, round_.round_number - RETAINED_ROUND_COUNT
+    audits.presumed_passes = [
+        item for item in audits.presumed_passes if item.header.body.slot.round_number > min_round
+    ]
+    for item in round_.struck.values():
+        facts = item.audits
+        passers = facts.auditor_indexes + facts.uncounted_indexes + facts.voided_indexes
+        if item.finding is Finding.PRESUMED_FALSE and passers:
+            stripe_weights = state.get_stripe_weights(item.header)
+            audits.presumed_passes.append(PresumedPass(item.signed_header, stripe_weights, passers))
+
+
+def list_presumed_passers(state: LedgerState, header: Header) -> list[ParticipantIndex]:
+    records = (item for item in state.audits.presumed_passes if item.header.body == header)
+    return [index for item in records for index in item.auditor_indexes]
+
+
+def discard_presumed_passes(state: LedgerState, header: Header) -> None:
+    """Call when the referee has re-executed `header`."""
+    audits = state.audits
+    audits.presumed_passes = [item for item in audits.presumed_passes if item.header.body != header]
