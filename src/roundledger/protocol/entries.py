@@ -8,7 +8,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
+from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
 from roundledger.protocol.encoding import Buffer, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
@@ -16,7 +16,7 @@ from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.orders import Order
-from roundledger.protocol.probation import StartProbation
+from roundledger.protocol.probation import RequestTrial, StartProbation
 from roundledger.protocol.related_runs import VerdictReport
 from roundledger.protocol.signatures import Signed
 
@@ -247,6 +247,8 @@ Command = (
     | RecordClosing
     | PresumeFakes
     | RecordLevel
+    | RequestTrial
+    | SetRepeatRate
 )
 
 

@@ -63,6 +63,8 @@ class Rules:
     presumes_fakes: bool = False
     # Orders add and remove replicas and aggregators.
     changes_nodes: bool = False
+    # The leader can raise the share of repeats above that of the audit policy.
+    raises_repeat_rate: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -101,4 +103,5 @@ REVISION_2 = replace(
     amends_training=True,
     presumes_fakes=True,
     changes_nodes=True,
+    raises_repeat_rate=True,
 )
