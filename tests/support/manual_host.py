@@ -13,6 +13,7 @@ from roundledger.protocol.api import (
     restores,
     stripes,
 )
+from roundledger.protocol.api.added_data import STORE_SHARD, StorageGrant, StoreShardRequest
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.lost_replicas import DECLARE_LOST, DeclarationRequest, LossDeclaration
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
@@ -120,6 +121,9 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield fingerprints.READ_FINGERPRINTS, fingerprints.ReadFingerprintsRequest(signed)
     for signed in sign_wrongly(owner.key, fingerprints.SealedFingerprints(ciphertext=b"")):
         yield fingerprints.STORE_FINGERPRINTS, fingerprints.StoreFingerprintsRequest(signed)
+    grant = StorageGrant(spec=owner.run.manifest.recipe.dataset)
+    for signed in sign_wrongly(owner.key, grant):
+        yield STORE_SHARD, StoreShardRequest(signed, 0, b"")
     for signed in sign_wrongly(owner.key, LossDeclaration(lost_indexes=(2,), nonces=(1, 1, 0))):
         yield DECLARE_LOST, DeclarationRequest(signed)
     yield from _build_wrongly_cosigned_requests(owner, sign_wrongly)

@@ -425,16 +425,14 @@ async def fetch_chunk(
     session: Session, node_names: list[str], dataset: PartialDataset, chunk_index: int
 ) -> None:
     """Add one chunk to `dataset`, from any of the aggregators `node_names`."""
+    spec, leaf_index = dataset.locate_chunk(chunk_index)
     await session.call(
         node_names,
         stripes.GET_DATASET_CHUNK,
-        stripes.DatasetRead(dataset.spec.root, chunk_index),
+        stripes.DatasetRead(spec.root, leaf_index),
         verify_reply=partial(_add_chunk, dataset, chunk_index),
     )
 
 
 def _add_chunk(dataset: PartialDataset, chunk_index: int, reply: ByteRange) -> None:
-    chunk = decode(reply.data, DatasetChunk)
-    if chunk.proof.leaf_index != chunk_index:
-        raise VerificationError(f"received chunk {chunk.proof.leaf_index}, expected {chunk_index}")
-    dataset.add_chunk(chunk)
+    dataset.set_chunk(chunk_index, decode(reply.data, DatasetChunk))

@@ -209,7 +209,7 @@ class Aggregator:
             lambda r: member(r.stripe_index).downloads.get_struck_update(r),
         )
         bind(stripes.GET_SUM, lambda r: member(r.stripe_index).downloads.get_sum(r))
-        bind(stripes.GET_DATASET_CHUNK, self._dataset.get_chunk)
+        self._dataset.bind_endpoints(self.service)
         bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).replicator.handle_relay(r))
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).group.get_updates(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))

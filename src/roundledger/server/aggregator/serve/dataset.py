@@ -5,11 +5,19 @@ from contextlib import suppress
 from typing import NoReturn
 
 from roundledger.concurrency import run_concurrently
-from roundledger.protocol.api.stripes import ByteRange, DatasetRead
-from roundledger.protocol.encoding import encode
+from roundledger.protocol.added_data import (
+    DATASET_STRIDE_CHUNKS,
+    get_chunk_indexes,
+    select_local_ranges,
+)
+from roundledger.protocol.api.added_data import MAX_SHARD_REQUEST_BYTES, STORE_SHARD
+from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange, DatasetRead
+from roundledger.protocol.encoding import MAX_INTEGER, encode
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.orders import RemoveData
+from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
 from roundledger.protocol.takedowns import (
     NO_REMOVED_CHUNKS,
@@ -22,6 +30,7 @@ from roundledger.protocol.takedowns import (
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.repair.dataset_shards import PROBLEM_CODE, ShardRepairer
 from roundledger.server.aggregator.repair.dataset_text import obtain_text
+from roundledger.server.aggregator.serve.added_data import AddedDataService
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.node import NodeContext
@@ -32,7 +41,6 @@ from roundledger.training.dataset import (
     DatasetChunk,
     PartialDataset,
     WholeDataset,
-    count_chunks,
     verify_text,
 )
 
@@ -69,13 +77,20 @@ class DatasetService:
         self._repairer = None
         if isinstance(self._dataset, ShardedDataset):
             self._repairer = ShardRepairer(context, settings, self._dataset, self._is_removed, lock)
+        self._added = AddedDataService(context, settings, ledger, self._is_removed)
+
+    def bind_endpoints(self, service: Service) -> None:
+        service.bind(GET_DATASET_CHUNK, self.get_chunk)
+        service.bind(
+            STORE_SHARD, self._added.store_shard, max_request_bytes=MAX_SHARD_REQUEST_BYTES
+        )
 
     async def run(self) -> None:
+        tasks = [self._erase_removed_chunks(), self._added.run()]
         if stored := self._stored:
             repair = self._repairer.run() if self._repairer else self._scrub_text(stored)
-            await run_concurrently(
-                [self._erase_removed_chunks(), self._check_stored_removal(stored), repair]
-            )
+            tasks += self._check_stored_removal(stored), repair
+        await run_concurrently(tasks)
 
     async def _check_stored_removal(self, stored: StoredDataset) -> None:
         """The stored list can be from an earlier run, or from before a restore of the replicas."""
@@ -95,7 +110,11 @@ class DatasetService:
         """Return whether a new round could read erased chunks, and would then never be sealed."""
         if not self._has_lost_removal():
             return False
-        return self._has_removals_outside(merge_exclusions(self._ledger.state.exclusions))
+        # No round reads a dataset whose addition the ledger has lost too.
+        unknown = ChunkRange((len(self._added.specs) + 1) * DATASET_STRIDE_CHUNKS, MAX_INTEGER)
+        return self._has_removals_outside(
+            (*merge_exclusions(self._ledger.state.exclusions), unknown)
+        )
 
     def _has_lost_removal(self) -> bool:
         return self._has_removals_outside(self._ledger.state.removed_chunks.ranges)
@@ -105,11 +124,14 @@ class DatasetService:
         return stored != ranges and merge_ranges((*ranges, *stored)) != merge_ranges(ranges)
 
     def _describe_removal(self) -> str:
-        spec = self._dataset.spec
+        specs, size = (self._dataset.spec, *self._added.specs), self._dataset.spec.chunk_bytes
         options = " ".join(
-            f"--bytes {item.start * spec.chunk_bytes}-"
-            f"{min(item.stop * spec.chunk_bytes, spec.byte_count) - 1}"
-            for item in self._dataset.removed.ranges
+            f"--bytes {f'{index}:' if index else ''}{item.start * size}-"
+            f"{min(item.stop * size, spec.byte_count) - 1}"
+            for index, spec in enumerate(specs)
+            for item in select_local_ranges(
+                self._dataset.removed.ranges, get_chunk_indexes(index, spec)
+            )
         )
         return (
             "this node has erased data whose removal the ledger lacks, so no round may read it; "
@@ -145,16 +167,16 @@ class DatasetService:
     async def _erase_removed_chunks(self) -> None:
         """Erase again after every start, because the files may be from a backup."""
         erased, problems = NO_REMOVED_CHUNKS, self._context.problems
-        while self._stored:
+        while True:
             if self._ledger.state.removed_chunks == erased or self._has_lost_removal():
                 await self._ledger.wait_for_change()
                 continue
             try:
                 removed = self._verify_removal()
-                async with self._write_lock:
-                    self._dataset = await asyncio.to_thread(
-                        self._erase_chunks, self._stored, removed
-                    )
+                if stored := self._stored:
+                    async with self._write_lock:
+                        self._dataset = await asyncio.to_thread(self._erase_chunks, stored, removed)
+                await self._added.erase_chunks(removed.ranges)
                 erased = removed
                 problems.clear_problem("dataset_not_erased")
             except RoundledgerError as error:
@@ -184,26 +206,31 @@ class DatasetService:
         return any(contains_chunk(item.ranges, chunk_index) for item in removals)
 
     async def get_chunk(self, request: DatasetRead) -> ByteRange:
-        spec = self._dataset.spec
-        if request.digest != spec.root or request.chunk_index >= count_chunks(spec):
+        specs = self._dataset.spec, *self._added.specs
+        index = next((i for i, spec in enumerate(specs) if spec.root == request.digest), None)
+        chunk_indexes = range(0) if index is None else get_chunk_indexes(index, specs[index])
+        if request.chunk_index >= len(chunk_indexes):
             raise NotFoundError(
                 f"dataset {request.digest.hex()} has no chunk_index={request.chunk_index}"
             )
-        if self._is_removed(request.chunk_index):
+        if self._is_removed(chunk_indexes[request.chunk_index]):
             raise NotFoundError(f"the owner has removed chunk_index={request.chunk_index}")
         # A takedown cannot erase a cache's copy.
         is_permanent = not self._context.run.manifest.rules.allows_takedowns
         if not (is_permanent or self._ledger.is_current):
             raise UnavailableError("this aggregator has lost contact with the replicas")
-        chunk = await self._load_chunk(request.chunk_index)
+        chunk = await self._load_chunk(specs[index or 0], request.chunk_index)
         return select_range(request, encode(chunk), is_permanent=is_permanent)
 
-    async def _load_chunk(self, chunk_index: int) -> DatasetChunk:
+    async def _load_chunk(self, spec: DatasetSpec, chunk_index: int) -> DatasetChunk:
+        is_added = spec != self._dataset.spec
         try:
+            if is_added:
+                return await self._added.load_chunk(spec, chunk_index)
             if self._repairer is None:
                 return self._dataset.get_chunk(chunk_index)
             return await asyncio.to_thread(self._dataset.get_chunk, chunk_index)
         except VerificationError as error:
-            if self._repairer:
+            if self._repairer and not is_added:
                 self._repairer.record_damage(chunk_index)
             raise NotFoundError(f"chunk_index={chunk_index} is absent or damaged here") from error

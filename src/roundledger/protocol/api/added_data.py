@@ -1,0 +1,32 @@
+"""The aggregator endpoint through which the owner stores the shards of an added dataset."""
+
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.recipe import DatasetSpec
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import NamedStatement, Signed
+
+MAX_SHARD_REQUEST_BYTES = 2 * 1024**2
+
+
+class StorageGrant(NamedStatement, frozen=True, kw_only=True):
+    """The owner allows the shards of this dataset on the aggregators' disks."""
+
+    DOMAIN = "storage-grant"
+
+    spec: DatasetSpec
+
+
+class StoreShardRequest(Message, frozen=True):
+    grant: Signed[StorageGrant]
+    shard_index: Unsigned
+    data: bytes
+
+
+STORE_SHARD = Endpoint(
+    "store_shard",
+    StoreShardRequest,
+    Empty,
+    "Store one shard of a dataset that the owner is about to add.",
+    Route(NodeRole.AGGREGATOR, "POST", "/v1/added-shards"),
+)
