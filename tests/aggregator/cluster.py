@@ -236,7 +236,7 @@ class Cluster:
         context = NodeContext(
             self.keyed_run.run,
             index,
-            {"referee-0": ""},
+            dict.fromkeys(["referee-0", *(f"aggregator-{other}" for other in self.indexes)], ""),
             transport,
             disk,
             random.Random(index),
