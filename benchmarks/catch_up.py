@@ -36,6 +36,7 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.signatures import Signed
 from roundledger.server.replica.leader.planner import Planner
 from roundledger.server.replica.log.store import LogStore
+from roundledger.server.replica.presence import pack_presence
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state import history_records, snapshots
 from roundledger.storage.disk import FileDisk
@@ -65,7 +66,9 @@ class LedgerWriter:
         self._payloads: list[bytes] = []
         self._records: list[history_records.Records] = []
         auditor_indexes = range(host_count, host_count + AUDITOR_COUNT)
-        self._presences = [Presence(index, MAX_AUDIT_CAPACITY, False) for index in auditor_indexes]
+        self._presences = [
+            pack_presence(Presence(index, MAX_AUDIT_CAPACITY, False)) for index in auditor_indexes
+        ]
         keyed_run = build_test_run(owner.run.manifest.policy)
         for index in range(auditor_indexes.stop):
             roles = {"is_host": index < host_count, "is_auditor": index >= host_count}

@@ -11,6 +11,7 @@ from roundledger.planning.low_participation import (
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.entries import RecordVariation, Seal
 from roundledger.protocol.orders import EndRun, Pardon, Revoke
+from roundledger.server.replica.presence import pack_presence
 from tests.audits.script import AuditScript
 from tests.ledger.script import LedgerScript
 from tests.replica.test_planner import STEP_MS, ScriptedLeader
@@ -29,7 +30,9 @@ def create_leader():
 def wait_for_seal(leader, live_hosts, timeout_ms):
     """Return the time until the seal, or None."""
     for elapsed_ms in range(STEP_MS, timeout_ms + 1, STEP_MS):
-        leader.planner.add_presences([Presence(i, 0, True) for i in live_hosts], leader.now_ms)
+        leader.planner.add_presences(
+            [pack_presence(Presence(i, 0, True)) for i in live_hosts], leader.now_ms
+        )
         if Seal in leader.advance_time(STEP_MS):
             return elapsed_ms
     return None

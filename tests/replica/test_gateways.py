@@ -245,8 +245,7 @@ async def test_new_leader_learns_who_polls_a_gateway(cluster, name):
     leader = cluster.nodes[await wait_until(cluster.get_leader_name)]._leader
 
     def list_live_indexes():
-        presences = leader._planner._presence_expiry_ms if leader._planner else ()
-        return [presence.participant_index for presence in presences]
+        return leader._planner._presences.list_indexes() if leader._planner else ()
 
     await wait_until(lambda: AUDITOR in list_live_indexes(), 200)
     poll.cancel()

@@ -20,6 +20,7 @@ from roundledger.server.replica.leader.planner import (
     RECONNECT_TIMEOUT_MS,
     Planner,
 )
+from roundledger.server.replica.presence import pack_presence
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.training.registry import build_recipe
 from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript
@@ -218,9 +219,9 @@ def test_finalization_needs_recent_confirmations_of_a_majority():
 
 def test_audits_go_only_to_live_auditors():
     leader = create_leader_of_open_round(round_ms=LIVENESS_TIMEOUT_MS)
-    leader.planner.add_presences([Presence(AUDITORS[0], 4, False)], leader.now_ms)
+    leader.planner.add_presences([pack_presence(Presence(AUDITORS[0], 4, False))], leader.now_ms)
     assert entries.AssignAudits not in leader.advance_time(2 * LIVENESS_TIMEOUT_MS)
-    leader.planner.add_presences([Presence(AUDITORS[1], 4, False)], leader.now_ms)
+    leader.planner.add_presences([pack_presence(Presence(AUDITORS[1], 4, False))], leader.now_ms)
     assert leader.apply_plan() == [entries.AssignAudits]
     assert [audit.assignees for audit in leader.script.state.audits.pending.values()] == [
         [AUDITORS[1]]
@@ -233,7 +234,7 @@ def test_first_auditor_to_poll_a_new_leader_attracts_no_audit():
     script.pass_all_audits()
     script.run_rounds()
     leader = ScriptedLeader(script)
-    leader.planner.add_presences([Presence(AUDITORS[0], 64, False)], leader.now_ms)
+    leader.planner.add_presences([pack_presence(Presence(AUDITORS[0], 64, False))], leader.now_ms)
     leader.apply_plan()
     assert {audit.assignees[0] for audit in script.state.audits.pending.values()} == set(AUDITORS)
 
@@ -287,7 +288,7 @@ def test_substitutes_are_appointed_when_their_timeout_ends_and_not_at_the_next_i
     script.run_rounds()
     opened_ms = script.open_round().opened_ms
     leader = ScriptedLeader(script)
-    leader.planner.add_presences([Presence(AUDITORS[0], 0, True)], leader.now_ms)
+    leader.planner.add_presences([pack_presence(Presence(AUDITORS[0], 0, True))], leader.now_ms)
     leader.add_reports()
     for _ in range(10):
         if entries.AppointSubstitutes in leader.apply_plan():
@@ -301,7 +302,9 @@ def reopen_second_round(leader, live_hosts):
     script = leader.script
     script.convict_participant(0)
     script.run_rounds()
-    leader.planner.add_presences([Presence(host, 0, True) for host in live_hosts], leader.now_ms)
+    leader.planner.add_presences(
+        [pack_presence(Presence(host, 0, True)) for host in live_hosts], leader.now_ms
+    )
     return script.open_round()
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from roundledger.protocol import entries
 from roundledger.protocol.api.participation import Presence
+from roundledger.server.replica.presence import pack_presence
 from tests.audits.script import AuditScript
 from tests.ledger.script import ROUND_MS, LedgerScript
 from tests.ledger.test_guards import reopen_second_round
@@ -68,7 +69,9 @@ def test_participant_that_declines_substitution_is_not_appointed():
     script.run_rounds()
     leader = ScriptedLeader(script)
     for accepts_substitution in (False, True):
-        leader.planner.add_presences([Presence(1000, 0, accepts_substitution)], leader.now_ms)
+        leader.planner.add_presences(
+            [pack_presence(Presence(1000, 0, accepts_substitution))], leader.now_ms
+        )
         assert (entries.AppointSubstitutes in leader.advance_time(ROUND_MS)) == accepts_substitution
 
 

@@ -2,11 +2,10 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Callable, Iterable
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
-from roundledger.protocol.api.participation import Presence
+from roundledger.planning.intervals import scale_timeout_ms
 from roundledger.protocol.replies import RequestError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_REPORT_LIVENESS, LeaderView, LivenessReport
@@ -19,28 +18,35 @@ FULL_REPORT_INTERVAL_MS = 750
 
 
 class PollTracker(ABC):
-    """Reports who polls this process."""
+    """Reports who polls this process. Presences are packed."""
 
-    def __init__(self) -> None:
+    def __init__(self, interval_ms: int) -> None:
+        """Without news, a report is due after `interval_ms`."""
         self.view = LeaderView()
         self.view_listeners: list[Callable[[], None]] = []
-        self._poll_counts: Counter[Presence] = Counter()
+        self._interval_ms = interval_ms
+        # Of the polls in progress.
+        self._poll_counts: dict[int, int] = {}
         # Since the last full report, with those whose polls were in progress then.
-        self._recent_presences: dict[Presence, None] = {}
-        self._new_presences: list[Presence] = []
+        self._recent_presences: dict[int, object] = {}
+        # Those of the last full report.
+        self._reported_presences: dict[int, object] = {}
+        self._new_presences: list[int] = []
         self._is_report_due = asyncio.Event()
         # None after a failed report.
         self._reported_number: int | None = None
 
-    def start_poll(self, presence: Presence) -> None:
-        self._poll_counts[presence] += 1
+    def start_poll(self, presence: int) -> None:
+        self._poll_counts[presence] = self._poll_counts.get(presence, 0) + 1
         if presence not in self._recent_presences:
             self._recent_presences[presence] = None
-            self._new_presences.append(presence)
-            self._is_report_due.set()
+            if presence not in self._reported_presences:
+                self._new_presences.append(presence)
+                self._is_report_due.set()
 
-    def finish_poll(self, presence: Presence) -> None:
-        self._poll_counts[presence] -= 1
+    def finish_poll(self, presence: int) -> None:
+        if poll_count := self._poll_counts.pop(presence) - 1:
+            self._poll_counts[presence] = poll_count
 
     def has_polls(self) -> bool:
         """Return whether any poll is in progress, or was since the last full report."""
@@ -49,16 +55,19 @@ class PollTracker(ABC):
     async def send_reports(self) -> None:
         full_report_due_ms = 0
         while True:
-            await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS)
+            has_failed = self._reported_number is None
+            delay_ms = min(self._interval_ms, full_report_due_ms - get_monotonic_ms())
+            await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS if has_failed else delay_ms)
             self._is_report_due.clear()
-            presences, self._new_presences = self._new_presences, []
+            presences, self._new_presences = tuple(self._new_presences), []
             number, now_ms = self._get_report_number(), get_monotonic_ms()
-            if number != self._reported_number or now_ms >= full_report_due_ms:
+            is_full_report_due = now_ms + MIN_REPORT_INTERVAL_MS >= full_report_due_ms
+            if number != self._reported_number or is_full_report_due:
                 self._reported_number, full_report_due_ms = number, now_ms + FULL_REPORT_INTERVAL_MS
-                presences = list(self._recent_presences)
-                self._poll_counts = +self._poll_counts  # Drops the zero counts.
-                self._recent_presences = dict.fromkeys(self._poll_counts)
-            if not await self._send_report(tuple(presences)):
+                self._reported_presences = self._recent_presences
+                self._recent_presences = dict(self._poll_counts)
+                presences = tuple(self._reported_presences)
+            if not await self._send_report(presences):
                 self._reported_number = None
                 self._recent_presences |= dict.fromkeys(presences)
             await asyncio.sleep(MIN_REPORT_INTERVAL_MS / 1000)
@@ -68,13 +77,13 @@ class PollTracker(ABC):
         """When this changes, the receiver may lack what was reported before."""
 
     @abstractmethod
-    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+    async def _send_report(self, presences: tuple[int, ...]) -> bool:
         """Return whether the report arrived."""
 
 
 class LivenessReporter(PollTracker):
     def __init__(self, cluster: Cluster) -> None:
-        super().__init__()
+        super().__init__(scale_timeout_ms(cluster.context.run.manifest, VIEW_INTERVAL_MS))
         # Whether a leader has seen this process active, and has said if it is verified.
         self.has_leader_answered = False
         self.presence = PresenceTable()
@@ -82,10 +91,10 @@ class LivenessReporter(PollTracker):
         self.report_number = 0
         self._cluster = cluster
         self._answered_term: int | None = None
-        self._gateway_presences: list[Presence] = []
+        self._gateway_presences: list[int] = []
         self._recent_nodes: dict[str, None] = {}
 
-    def add_presences(self, presences: Iterable[Presence]) -> None:
+    def add_presences(self, presences: Iterable[int]) -> None:
         """Pass on a gateway's report, once."""
         self._gateway_presences += presences
         self._is_report_due.set()
@@ -103,7 +112,7 @@ class LivenessReporter(PollTracker):
     def _get_report_number(self) -> int:
         return self._cluster.log.term
 
-    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+    async def _send_report(self, presences: tuple[int, ...]) -> bool:
         forks, term = self._cluster.forks, self._cluster.log.term
         report = LivenessReport(
             (*presences, *self._gateway_presences),

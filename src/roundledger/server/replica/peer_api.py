@@ -1,7 +1,6 @@
 """Endpoints that replicas call on each other, besides those of the replicated log."""
 
 from roundledger.protocol.api import nodes
-from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.checksums import CheckedMessage
@@ -29,7 +28,8 @@ class Verification(Message, frozen=True):
 class LivenessReport(CheckedMessage, frozen=True):
     """The participants and nodes that lately polled one replica."""
 
-    presences: tuple[Presence, ...]
+    # From `pack_presence`.
+    presences: tuple[int, ...]
     node_names: tuple[str, ...]
     verification: Verification = Verification()
 

@@ -1,45 +1,92 @@
-"""Who is online. It informs status and the dashboard, and decides nothing."""
+"""Who is online. Thousands of presences travel each second, so each is packed into an integer."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import cast
 
-from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY, Presence
 from roundledger.protocol.checksums import is_intact
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-)
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.server.replica.peer_api import OnlineSets
 
 # Longer than the interval of liveness reports plus a client's longest backoff.
 OFFLINE_TIMEOUT_MS = 4_000
 MIN_REFRESH_INTERVAL_MS = 1_000
 # A refresh scans every presence.
-PRESENCES_PER_REFRESH_MS = 2
+PRESENCES_PER_REFRESH_MS = 4
+# From the lowest bit: `accepts_substitution`, `audit_capacity` and `participant_index`.
+_INDEX_SHIFT = 1 + MAX_AUDIT_CAPACITY.bit_length()
+_CAPACITY_MASK = (1 << _INDEX_SHIFT) - 2
+
+
+def pack_presence(presence: Presence) -> int:
+    index, capacity = presence.participant_index, presence.audit_capacity
+    return index << _INDEX_SHIFT | capacity << 1 | presence.accepts_substitution
+
+
+def unpack_presence(packed: int) -> Presence:
+    index = ParticipantIndex(packed >> _INDEX_SHIFT)
+    return Presence(index, (packed & _CAPACITY_MASK) >> 1, bool(packed & 1))
+
+
+class RecentPresences:
+    """The packed presences that were reported within `timeout_ms`, in order of their arrival."""
+
+    def __init__(self, timeout_ms: int) -> None:
+        self._timeout_ms = timeout_ms
+        self._expiries_ms: dict[int, int] = {}
+        # No presence expires earlier.
+        self._min_expiry_ms = 0
+
+    def add_presences(self, presences: Iterable[int], now_ms: int) -> list[int]:
+        """Return those that are new."""
+        reported = dict.fromkeys(presences, now_ms + self._timeout_ms)
+        new_presences = [item for item in reported if item not in self._expiries_ms]
+        self._expiries_ms.update(reported)
+        return new_presences
+
+    def remove_expired(self, now_ms: int) -> list[int]:
+        if now_ms < self._min_expiry_ms:
+            return []
+        expiries_ms = self._expiries_ms
+        expired = [item for item, expiry_ms in expiries_ms.items() if expiry_ms <= now_ms]
+        for item in expired:
+            del expiries_ms[item]
+        self._min_expiry_ms = min(expiries_ms.values(), default=0)
+        return expired
+
+    def list_indexes(self) -> set[ParticipantIndex]:
+        return {ParticipantIndex(item >> _INDEX_SHIFT) for item in self._expiries_ms}
+
+    def iterate_auditors(self) -> Iterator[ParticipantIndex]:
+        return self._iterate_indexes(_CAPACITY_MASK)
+
+    def iterate_substitutes(self) -> Iterator[ParticipantIndex]:
+        return self._iterate_indexes(1)
+
+    def _iterate_indexes(self, mask: int) -> Iterator[ParticipantIndex]:
+        return (ParticipantIndex(item >> _INDEX_SHIFT) for item in self._expiries_ms if item & mask)
 
 
 class PresenceCollector:
-    """The leader's side. It merges the reports of all replicas."""
+    """Merges the reports of all replicas at the leader, for status and the dashboard."""
 
     def __init__(self) -> None:
-        self._seen_ms: dict[Presence, int] = {}
+        self._recent = RecentPresences(OFFLINE_TIMEOUT_MS)
         self._sets: OnlineSets | None = None
         self._refresh_due_ms = self._last_report_ms = -OFFLINE_TIMEOUT_MS
 
-    def merge_presences(self, presences: Iterable[Presence], now_ms: int) -> OnlineSets | None:
+    def merge_presences(self, presences: Iterable[int], now_ms: int) -> OnlineSets | None:
         """Return None while a new leader cannot have heard of everybody."""
         if now_ms - self._last_report_ms >= OFFLINE_TIMEOUT_MS:
             self._sets, self._refresh_due_ms = None, now_ms + OFFLINE_TIMEOUT_MS
-        self._last_report_ms = now_ms
-        self._seen_ms.update(dict.fromkeys(presences, now_ms))
+        self._last_report_ms, recent = now_ms, self._recent
+        recent.add_presences(presences, now_ms)
         if now_ms >= self._refresh_due_ms:
-            interval_ms = len(self._seen_ms) // PRESENCES_PER_REFRESH_MS
+            recent.remove_expired(now_ms)
+            indexes, auditors = recent.list_indexes(), set(recent.iterate_auditors())
+            self._sets = OnlineSets(_encode_ranges(indexes), _encode_ranges(auditors))
+            interval_ms = len(indexes) // PRESENCES_PER_REFRESH_MS
             self._refresh_due_ms = now_ms + max(MIN_REFRESH_INTERVAL_MS, interval_ms)
-            cutoff_ms = now_ms - OFFLINE_TIMEOUT_MS
-            seen = self._seen_ms = {key: ms for key, ms in self._seen_ms.items() if ms > cutoff_ms}
-            self._sets = OnlineSets(
-                _encode_ranges({item.participant_index for item in seen}),
-                _encode_ranges({item.participant_index for item in seen if item.audit_capacity}),
-            )
         return self._sets
 
 

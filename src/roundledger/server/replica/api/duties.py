@@ -26,6 +26,7 @@ from roundledger.server.replica.api.duty_versions import DutyVersions
 from roundledger.server.replica.api.ledger_source import LedgerSource
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS
 from roundledger.server.replica.liveness import PollTracker
+from roundledger.server.replica.presence import pack_presence
 from roundledger.server.waiting import ChangeNotifier
 
 # Allows for clones of a key, and for polls whose connection broke unnoticed.
@@ -95,13 +96,13 @@ class DutyService:
             await self._ledger.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
         await self._ledger.wait_for_index(request.min_log_index)
-        self._liveness.start_poll(presence)
+        self._liveness.start_poll(packed := pack_presence(presence))
         try:
             if request.wait_ms and request.known_version == self._versions.get_version(index):
                 await self._park_poll(index, min(request.wait_ms, MAX_WAIT_MS))
                 await self._ledger.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
-            self._liveness.finish_poll(presence)
+            self._liveness.finish_poll(packed)
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index

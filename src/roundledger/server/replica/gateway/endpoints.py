@@ -4,7 +4,6 @@ from enum import IntEnum
 
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest, StateCheck
-from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.checksums import CheckedMessage, CheckedReply
 from roundledger.protocol.digests import Digest
@@ -56,7 +55,8 @@ class BarrierRequest(CheckedMessage, frozen=True):
 
 
 class PresenceReport(CheckedMessage, frozen=True):
-    presences: tuple[Presence, ...]
+    # From `pack_presence`.
+    presences: tuple[int, ...]
 
 
 class DeltasReply(CheckedMessage, frozen=True):

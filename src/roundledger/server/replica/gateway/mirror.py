@@ -13,9 +13,9 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Transport
 from roundledger.server.replica.api.ledger_source import LedgerSource
+from roundledger.server.replica.api.shared_calls import SharedCalls
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS
 from roundledger.server.replica.gateway import endpoints
-from roundledger.server.replica.gateway.shared_calls import SharedCalls
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.state_digests import StateDigests
 from roundledger.server.waiting import ChangeNotifier

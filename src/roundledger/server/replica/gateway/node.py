@@ -7,7 +7,7 @@ from typing import Any
 from roundledger.concurrency import retry_until_success
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES, SUBMIT_PASSES, Presence
+from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES, SUBMIT_PASSES
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position, RequestError
@@ -22,7 +22,7 @@ from roundledger.server.replica.gateway.enrollments import EnrollmentFilter
 from roundledger.server.replica.gateway.mirror import RETRY_DELAY_MS, LedgerMirror
 from roundledger.server.replica.gateway.relay import Relay
 from roundledger.server.replica.leader.entry_checks import SignatureCache
-from roundledger.server.replica.liveness import PollTracker
+from roundledger.server.replica.liveness import FULL_REPORT_INTERVAL_MS, PollTracker
 from roundledger.server.replica.peer_api import LeaderView
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import decode_snapshot
@@ -110,7 +110,7 @@ class Gateway:
 
 class _RelayedPolls(PollTracker):
     def __init__(self, gateway: Gateway, mirror: LedgerMirror) -> None:
-        super().__init__()
+        super().__init__(FULL_REPORT_INTERVAL_MS)
         self._gateway = gateway
         self._mirror = mirror
         mirror.view_listeners.append(self._observe_view)
@@ -126,7 +126,7 @@ class _RelayedPolls(PollTracker):
     def _get_report_number(self) -> int:
         return self._mirror.view.report_number
 
-    async def _send_report(self, presences: tuple[Presence, ...]) -> bool:
+    async def _send_report(self, presences: tuple[int, ...]) -> bool:
         try:
             if presences:
                 report = endpoints.PresenceReport(presences)

@@ -10,8 +10,8 @@ from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, caller_address
 from roundledger.server.key_limits import MAX_DELAY_MS
+from roundledger.server.replica.api.shared_calls import SharedCalls
 from roundledger.server.replica.gateway import endpoints
-from roundledger.server.replica.gateway.shared_calls import SharedCalls
 
 TIMEOUT_MS = MAX_WAIT_MS + MAX_DELAY_MS + endpoints.CALL_TIMEOUT_MS
 

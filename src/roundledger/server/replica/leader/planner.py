@@ -6,7 +6,7 @@ made from a state that includes all earlier plans, and whatever arrives meanwhil
 
 from collections.abc import Iterable, Iterator, Sequence, Set
 from functools import partial
-from itertools import chain, takewhile
+from itertools import chain
 
 import msgspec
 
@@ -26,7 +26,6 @@ from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.trials import must_await_trial
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
-from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
@@ -36,6 +35,7 @@ from roundledger.protocol.probation import RequestTrial, Trial
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
+from roundledger.server.replica.presence import RecentPresences, unpack_presence
 from roundledger.server.replica.settings import ReplicaSettings
 
 # A participant or node counts as live for this long after a replica reported it.
@@ -79,8 +79,7 @@ class Planner:
         self._settings = settings
         self._audits = create_audit_planner(state, beacons)
         self._headers = PendingHeaders(state)
-        # In order of expiry.
-        self._presence_expiry_ms: dict[Presence, int] = {}
+        self._presences = RecentPresences(LIVENESS_TIMEOUT_MS)
         self._substitutes = SubstitutePlanner(state)
         self._low_participation = LowParticipationDelay(state, settings.min_round_share_percent)
         self._slow_storage = SlowStorageGuard(state, settings.report_timeout_ms)
@@ -105,12 +104,10 @@ class Planner:
             self._check_group_quorums(now_ms)
             self._needs_scheduling |= self.reports.add_report(report, now_ms)
 
-    def add_presences(self, presences: Iterable[Presence], now_ms: int) -> None:
-        for presence in presences:
-            if self._presence_expiry_ms.pop(presence, None) is None:
-                self._audits.add_presence(presence)
-                self._needs_scheduling = True
-            self._presence_expiry_ms[presence] = now_ms + LIVENESS_TIMEOUT_MS
+    def add_presences(self, packed_presences: Iterable[int], now_ms: int) -> None:
+        for packed in self._presences.add_presences(packed_presences, now_ms):
+            self._audits.add_presence(unpack_presence(packed))
+            self._needs_scheduling = True
 
     def observe_entry(self, outcome: Outcome) -> None:
         state = self._state
@@ -278,11 +275,9 @@ class Planner:
                 yield entries.Finalize(oldest.seal_index)
 
     def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
-        expiries_ms = self._presence_expiry_ms
-        for presence in list(takewhile(lambda key: expiries_ms[key] <= now_ms, expiries_ms)):
-            del expiries_ms[presence]
-            self._audits.remove_presence(presence)
-        candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
+        for packed in self._presences.remove_expired(now_ms):
+            self._audits.remove_presence(unpack_presence(packed))
+        candidates = self._presences.iterate_substitutes()
         if now_ms >= self._next_audit_plan_ms:
             self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
             is_reconnecting = now_ms < self._reconnect_end_ms
@@ -290,14 +285,11 @@ class Planner:
         self.finality_blocker = self._audits.blocker or self.finality_blocker
         live_indexes: Set[ParticipantIndex] = self._state.participants.keys()
         if now_ms >= self._reconnect_end_ms and self._substitutes.list_incomplete_rounds():
-            live_indexes = self._list_live_indexes()
+            live_indexes = self._presences.list_indexes()
         yield from self._substitutes.plan_commands(self.clock.time_ms, candidates, live_indexes)
 
-    def _list_live_indexes(self) -> set[ParticipantIndex]:
-        return {presence.participant_index for presence in self._presence_expiry_ms}
-
     def _count_live_hosts(self) -> int:
-        return len(self._list_live_indexes() & self._state.active_hosts)
+        return len(self._presences.list_indexes() & self._state.active_hosts)
 
     def _needs_tick(self) -> bool:
         state = self._state
