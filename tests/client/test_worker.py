@@ -19,7 +19,6 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.server.referee import confirmer
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.training.dataset import list_chunk_indexes
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.graph import serialize_value
 from tests.client.scenarios import SMALL_DECODER
@@ -59,7 +58,7 @@ def test_worker_executes_a_slot_only_on_its_base(run_worker):
     fixture = get_fixture()
     dataset, slot, weights = fixture.dataset, fixture.slot, fixture.weights
     byte_ranges = fixture.program.get_data_ranges(slot.round_number, slot.host_index)
-    chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
+    chunks = tuple((index, dataset.get_chunk(index)) for index in dataset.list_chunks(byte_ranges))
     task = ExecuteSlot(fixture.run.run_id, slot, weights.stripe_digests, chunks)
     stripes = [bytes(serialize_value(stripe)) for stripe in weights.get_stripes()]
     expected = fixture.compute_result(fixture.program)

@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import BinaryIO
 
 from roundledger.dispute.proofs import verify_fraud_proof
-from roundledger.protocol.amendments import Amendments, Training
+from roundledger.protocol.amendments import Amendments, Training, list_added_specs
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Message, decode, encode
@@ -48,7 +48,8 @@ class ExecuteSlot(Message, frozen=True, tag=True):
     run_id: Digest
     slot: Slot
     stripe_digests: tuple[Digest, ...]
-    chunks: tuple[DatasetChunk, ...]
+    # Each with its chunk index.
+    chunks: tuple[tuple[int, DatasetChunk], ...]
     exclusions: tuple[Exclusion, ...] = ()
     training: Training = ()
 
@@ -100,7 +101,9 @@ def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, .
             stripes = None
             if program.reads_weights:
                 stripes = tuple(deserialize_weights(_read_frame()) for _ in stripe_digests)
-            dataset = PartialDataset(program.recipe.dataset, chunks)
+            dataset = PartialDataset(program.recipe.dataset, added=list_added_specs(training))
+            for chunk_index, chunk in chunks:
+                dataset.set_chunk(chunk_index, chunk)
             inputs = (
                 Weights(stripe_digests, stripes),
                 apply_amendments(program, slot, dataset, Amendments(exclusions, training)),

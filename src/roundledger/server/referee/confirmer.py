@@ -15,7 +15,7 @@ from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.dataset import Dataset
 from roundledger.training.exclusions import MappedDataset
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.graph import serialize_value
@@ -81,7 +81,8 @@ class ProcessConfirmer:
     ) -> SlotResult:
         amended = program.amend_training(dataset.training)
         byte_ranges = amended.get_data_ranges(slot.round_number, slot.host_index)
-        chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
+        indexes = dataset.list_chunks(byte_ranges)
+        chunks = tuple((dataset.map_index(index), dataset.get_chunk(index)) for index in indexes)
         exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
         task = ExecuteSlot(
             self._run_id, slot, weights.stripe_digests, chunks, exclusions, dataset.training

@@ -14,6 +14,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
@@ -32,7 +33,7 @@ from roundledger.storage.installed_programs import (
     find_outdated_import,
     verify_installed_program,
 )
-from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.dataset import Dataset
 from roundledger.training.exclusions import ChunkMap, reads_chunks
 from roundledger.training.execution import Execution, ExecutionFailedError
 from roundledger.training.program import Program
@@ -205,8 +206,10 @@ class Evaluator:
         if chunk_map.amendments.training != dataset.training:
             raise CorruptMemoryError(f"a replica has other training for round {slot.round_number}")
         byte_ranges = chunk_map.list_ranges(self.resources.program, slot)
-        for index in list_chunk_indexes(dataset.spec, byte_ranges):
-            if dataset.get_chunk(index).proof.leaf_index != chunk_map.map_index(index):
+        for index in dataset.list_chunks(byte_ranges):
+            source_index = chunk_map.map_index(index)
+            found = dataset.map_index(index), dataset.get_chunk(index).proof.leaf_index
+            if found != (source_index, source_index % DATASET_STRIDE_CHUNKS):
                 raise CorruptMemoryError(f"a replica has another source for dataset chunk {index}")
 
     def refresh_exclusions(self) -> None:
