@@ -39,6 +39,9 @@ def hand_over_run(
             "--skip-exclusions", help="Go on if only an inherited chunk recurs, such as a licence."
         ),
     ] = False,
+    drop_added_data: Annotated[
+        bool, typer.Option("--drop-added-data", help="Leave out the datasets of `data add`.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -72,7 +75,13 @@ def hand_over_run(
     ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=skip_ancestors)
     confirm_end(directory, is_confirmed)
     predecessor = Predecessor(
-        owner, print_notes, ancestors, skip_ancestors, round_number, skip_exclusions
+        owner,
+        print_notes,
+        ancestors,
+        skip_ancestors,
+        round_number,
+        skip_exclusions,
+        drop_added_data,
     )
     created = create_run(
         successor_directory, settings, predecessor=predecessor, report_note=print_notes

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from roundledger.owner.carried_data import CarriedDatasets
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.handover import Predecessor, Successor
 from roundledger.owner.models import prepare_model
@@ -155,6 +156,7 @@ def _write_run(
         recipe, text = model.write_dataset(shards_path), b""
     else:
         recipe, text = _load_text(path, settings, text, parent_run, originals)
+        shutil.rmtree(shards_path, ignore_errors=True)
     if parent_run:
         recipe = replace(recipe, base_model=parent_run.recipe.base_model)
         parent_run.check_shapes(recipe)
@@ -169,7 +171,8 @@ def _write_run(
     fingerprints: list[Fingerprint] = []
     open_datasets = partial(_open_datasets, recipe, shards_path, text, originals)
     if predecessor:
-        successor = Successor(settings, unsigned.placement, recipe, open_datasets())
+        carried = CarriedDatasets(recipe, shards_path)
+        successor = Successor(settings, unsigned.placement, recipe, open_datasets(), carried)
         parent = predecessor.end_run(successor)
         fingerprints += successor.fingerprints
     elif exclusions and (exclusions.excluded or exclusions.saved):

@@ -16,6 +16,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
+from roundledger.owner.carried_data import CarriedDatasets
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions, present_credential
@@ -134,6 +135,7 @@ class Successor:
     recipe: Recipe
     # Its dataset, and the forms with other line ends in which an ancestor may have held it.
     datasets: Sequence[Dataset]
+    carried: CarriedDatasets
     # The exclusions that `datasets` are known to be free of.
     checked_exclusions: set[ExcludeData] = field(default_factory=set)
     # Of the data that any ancestor has excluded. Its own successor is checked against them.
@@ -149,6 +151,7 @@ class Predecessor:
     # A final round to continue from instead of the last one.
     round_number: int | None = None
     skips_exclusions: bool = False
+    drops_added_data: bool = False
 
     def end_run(self, successor: Successor) -> ParentCheckpoint:
         """Return once its last round is final. The call can be repeated."""
@@ -204,6 +207,8 @@ class Predecessor:
     ) -> list[Signed[Order]]:
         """Return the ledger's orders, with which `successor` agrees."""
         run = self.owner.run
+        if not self.drops_added_data:
+            await successor.carried.update_copies(session, self.owner, self.report_progress)
         orders = await fetch_orders(session, run)
         check_later_amendments(successor.settings, run.manifest, orders)
         actions = (order.body.action for order in orders)
@@ -359,6 +364,7 @@ class Predecessor:
             optimizer_rows=optimizer_rows,
             step_count=step_count,
             participants=participants,
+            actions=successor.carried.actions,
         )
 
 

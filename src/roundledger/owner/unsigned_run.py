@@ -105,7 +105,7 @@ class UnsignedRun:
             urls = ClusterUrls(1, cluster.own_certificates, self.placement.build_urls())
             urls.write(staged.urls_path)
             self._write_owner(staged, run, parent)
-            if run.manifest.recipe.shards:
+            if get_staged_shards_path(path).exists():
                 get_staged_shards_path(path).rename(staged.shards_path)
             self._write_nodes(staged, run, text)
             self._write_identities(staged, run)
@@ -161,11 +161,11 @@ class UnsignedRun:
                 node_directory.add_replica_key(self._replica_seeds[node.index])
                 node_directory.add_beacon(self._beacon)
                 write_file(node_directory.path / TRACKING_FILE_NAME, b"")
-            elif node.role == NodeRole.AGGREGATOR and run.manifest.recipe.shards:
+            if node.role == NodeRole.AGGREGATOR and staged.shards_path.exists():
                 shutil.copytree(
                     staged.shards_path, node_directory.shards_path, copy_function=os.link
                 )
-            elif node.role == NodeRole.AGGREGATOR:
+            if node.role == NodeRole.AGGREGATOR and not run.manifest.recipe.shards:
                 write_file(node_directory.dataset_path, text)
 
     def _write_identities(self, staged: RunDirectory, run: Run) -> None:

@@ -13,6 +13,7 @@ from roundledger.client.lineage import Lineage
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
+from roundledger.protocol.amendments import Training, list_added_specs
 from roundledger.protocol.api.stripes import (
     GET_STRUCK_UPDATE,
     ObjectRead,
@@ -183,10 +184,10 @@ async def _update_directory(
 
 
 async def export_dataset(
-    session: Session, directory: ExportDirectory, removed: RemovedChunks
+    session: Session, directory: ExportDirectory, removed: RemovedChunks, training: Training
 ) -> None:
-    """Complete only the dataset of `directory`, and erase `removed` from it."""
-    for job in _Exporter(session, directory).iterate_dataset_jobs(removed):
+    """Complete only the datasets of `directory`, and erase `removed` from them."""
+    for job in _Exporter(session, directory).iterate_dataset_jobs(removed, training):
         await job()
 
 
@@ -275,10 +276,10 @@ class _Exporter:
                     path = find_base_path(self._manifest, lineage, state.final_commit, slot)
                     yield from self._iterate_delta_jobs(path)
         yield partial(asyncio.to_thread, write_convictions, directory, build_conviction_list(state))
-        yield from self.iterate_dataset_jobs(removed)
+        yield from self.iterate_dataset_jobs(removed, state.training_amendments)
         yield partial(asyncio.to_thread, check_uncertified_entries, directory, state)
 
-    def iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
+    def iterate_dataset_jobs(self, removed: RemovedChunks, training: Training) -> Iterator[_Job]:
         directory, recipe = self._directory, self._manifest.recipe
         path = directory.dataset_path
         if path.is_file() and path.stat().st_size > recipe.dataset.byte_count:
@@ -287,10 +288,15 @@ class _Exporter:
             directory.stored_dataset.erase_chunks(removed)
         else:
             directory.stored_dataset.removed_path.unlink(missing_ok=True)
+        datasets = directory.stored_dataset.open_added(list_added_specs(training))
+        for added in datasets:
+            added.erase_removed_chunks()
         if recipe.shards and isinstance(dataset := directory.read_dataset(), ShardedDataset):
-            for index in range(dataset.layout.shard_count):
-                yield partial(self._ensure_shard, dataset, index)
-        else:
+            datasets.insert(0, dataset)
+        for item in datasets:
+            for index in range(item.layout.shard_count):
+                yield partial(self._ensure_shard, item, index)
+        if not recipe.shards:
             yield partial(
                 _ensure_file,
                 directory.dataset_path,

@@ -59,6 +59,10 @@ class TokenText:
         byte_count = max(0, self._token_stop - chunk_index * self._chunk_bytes)
         return self._decode_tokens(np.frombuffer(data[:byte_count], self._token_type))
 
+    def decode_added_chunk(self, chunk_index: int, data: bytes) -> bytes:
+        """An added dataset holds only tokens."""
+        return self._decode_tokens(np.frombuffer(data, self._token_type))
+
     def read_documents(self, path: Path, text_field: str) -> list[bytes]:
         """Return each document of `path` as `decode_chunk` spells it, after the normalizer."""
         results = []

@@ -4,9 +4,11 @@ import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from roundledger.ledger.state import LedgerState
+from roundledger.owner.carried_data import carry_datasets
 from roundledger.owner.recovery.sources import Source
 from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
 from roundledger.owner.takedown.fingerprints import (
@@ -14,7 +16,10 @@ from roundledger.owner.takedown.fingerprints import (
     build_fingerprints,
     read_fingerprints,
 )
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.orders import AmendTraining
 from roundledger.protocol.recipe import DatasetSpec, Recipe
 from roundledger.protocol.takedowns import (
     ChunkRange,
@@ -22,8 +27,14 @@ from roundledger.protocol.takedowns import (
     merge_exclusions,
     merge_ranges,
 )
-from roundledger.storage.dataset_shards import write_shards
-from roundledger.training.dataset import Dataset, PartialDataset, WholeDataset, count_chunks
+from roundledger.storage.dataset_shards import open_added_dataset, write_shards
+from roundledger.training.dataset import (
+    Dataset,
+    JoinedDataset,
+    PartialDataset,
+    WholeDataset,
+    count_chunks,
+)
 
 
 @dataclass(frozen=True)
@@ -34,13 +45,16 @@ class RecoveredDataset:
     excluded_ranges: tuple[ChunkRange, ...]
     # Of the data that the run or an ancestor has excluded.
     fingerprints: Sequence[Fingerprint]
+    # The orders that add the lost run's added datasets.
+    additions: Sequence[AmendTraining] = ()
 
 
 def recover_dataset(
     state: LedgerState, sources: Sequence[Source], shards_path: Path
 ) -> RecoveredDataset:
     """Shards are written to `shards_path`. Each chunk comes from any source that has it intact."""
-    recipe, copies = state.manifest.recipe, list(_open_copies(sources))
+    recipe, training = state.manifest.recipe, state.training_amendments
+    copies = list(_open_copies(sources, added := list_added_specs(training)))
     owner_paths = [source.owner_path for source in sources if source.owner_path]
     named_ranges = (
         *merge_exclusions(state.exclusions),
@@ -55,17 +69,23 @@ def recover_dataset(
         ChunkRange(i.start, min(i.stop, limit)) for i in named_ranges if i.start < limit
     )
     parts = _iterate_parts(recipe, copies, set(list_range_indexes(ranges)))
+    shutil.rmtree(shards_path, ignore_errors=True)
     if recipe.shards:
-        shutil.rmtree(shards_path, ignore_errors=True)
         text, spec = b"", write_shards(shards_path, parts, recipe.shards)
     else:
         text = b"".join(parts)
         spec = WholeDataset(text, recipe.dataset.chunk_bytes).spec
-    fingerprints = _collect_fingerprints(recipe, copies, ranges, owner_paths)
-    return RecoveredDataset(spec, text, ranges, fingerprints)
+    first_added = max(DATASET_STRIDE_CHUNKS, count_chunks(recipe.dataset))
+    all_ranges = merge_ranges((*ranges, *(i for i in named_ranges if i.start >= first_added)))
+    additions = carry_datasets(
+        training, all_ranges, partial(_read_chunk, copies), shards_path, spec
+    )
+    chunks = PartialDataset(recipe.dataset, added=added)
+    fingerprints = _collect_fingerprints(chunks, copies, all_ranges, owner_paths)
+    return RecoveredDataset(spec, text, ranges, fingerprints, additions)
 
 
-def _open_copies(sources: Sequence[Source]) -> Iterator[Dataset]:
+def _open_copies(sources: Sequence[Source], added: AddedSpecs) -> Iterator[Dataset]:
     """A text is verified as a whole, and held in memory, so the first intact one suffices."""
     removed_ranges: set[tuple[ChunkRange, ...]] = set()
     for stored in (item for source in sources for item in source.datasets):
@@ -74,6 +94,9 @@ def _open_copies(sources: Sequence[Source]) -> Iterator[Dataset]:
             if stored.recipe.shards or ranges not in removed_ranges:
                 yield stored.open_dataset()
                 removed_ranges.add(ranges)
+        if added:
+            parts = [open_added_dataset(stored.shards_path, spec) for spec in added]
+            yield JoinedDataset([PartialDataset(stored.recipe.dataset), *parts])
 
 
 def _iterate_parts(
@@ -82,32 +105,33 @@ def _iterate_parts(
     spec = recipe.dataset
     for index in range(count_chunks(spec)):
         byte_range = range(spec.byte_count)[index * spec.chunk_bytes :][: spec.chunk_bytes]
-        yield (
-            bytes(len(byte_range)) if index in excluded_indexes else _read_range(copies, byte_range)
-        )
+        yield bytes(len(byte_range)) if index in excluded_indexes else _read_chunk(copies, index)
 
 
-def _read_range(copies: Sequence[Dataset], byte_range: range) -> bytes:
+def _read_chunk(copies: Sequence[Dataset], chunk_index: int) -> bytes:
     for copy in copies:
         with suppress(VerificationError):
-            return copy.read_range(byte_range)
+            return copy.get_chunk_data(chunk_index)
+    dataset_index, leaf_index = divmod(chunk_index, DATASET_STRIDE_CHUNKS)
+    name = f"added dataset {dataset_index}" if dataset_index else "the dataset"
+    offset = leaf_index * copies[0].spec.chunk_bytes if copies else 0
     raise ConfigurationError(
-        f"no source has the dataset intact at byte {byte_range.start:,}; pass a backup, an export "
+        f"no source has {name} intact at byte {offset:,}; pass a backup, an export "
         "or the run directory with --from"
     )
 
 
 def _collect_fingerprints(
-    recipe: Recipe,
+    chunks: PartialDataset,
     copies: Sequence[Dataset],
     ranges: tuple[ChunkRange, ...],
     owner_paths: Sequence[Path],
 ) -> list[Fingerprint]:
-    chunks, indexes = PartialDataset(recipe.dataset), list_range_indexes(ranges)
+    indexes = list_range_indexes(ranges)
     for copy in copies:
         for index in indexes:
             with suppress(VerificationError):
-                chunks.add_chunk(copy.get_chunk(index))
+                chunks.set_chunk(index, copy.get_chunk(index))
     fingerprints = build_fingerprints(chunks, list(filter(chunks.has_chunk, indexes)))
     for path in owner_paths:
         fingerprints += (

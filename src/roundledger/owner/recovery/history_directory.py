@@ -123,7 +123,8 @@ async def download_history(
         log_index = await _update_ledger(session, directory, certificate)
     if run.manifest.recipe.shards:
         await asyncio.to_thread(_copy_shards, shards_path, directory.stored_dataset.shards_path)
-    await export_dataset(session, directory, (await Reader(session).fetch_takedowns()).removed)
+    takedowns = await Reader(session).fetch_takedowns()
+    await export_dataset(session, directory, takedowns.removed, takedowns.training)
     optimizer_round = await asyncio.to_thread(_delete_old_checkpoints, directory)
     return HistoryReport(certificate.finalization.round_number, log_index, optimizer_round)
 

@@ -181,7 +181,9 @@ class Restoration:
     def _list_actions(
         self, recipe: RecipeV2, dataset: RecoveredDataset, has_unknown_exclusions: bool
     ) -> list[Action]:
-        state, actions = self.history.state, list[Action]()
+        state, actions = self.history.state, list[Action](dataset.additions)
+        if actions:
+            self.report_note(f"{len(actions)} added datasets keep their weights.")
         if ranges := dataset.excluded_ranges:
             actions.append(build_exclusion(recipe, ranges))
             chunk_count = sum(item.stop - item.start for item in ranges)

@@ -132,11 +132,13 @@ def iterate_document_fingerprints(
 ) -> Iterator[Fingerprint]:
     records = _select_records(directory, excluded_ranges, is_applied=True).values()
     fingerprints = [item for record in records for item in record.fingerprints]
+    size = chunks.spec.chunk_bytes
     for item in (range(*bounds) for record in records for bounds in record.byte_ranges):
-        if len(item) >= MIN_CHUNK_BYTES and not chunks.list_missing_chunks([item]):
+        indexes = range(item.start // size, -(-item.stop // size))
+        if len(item) >= MIN_CHUNK_BYTES and all(map(chunks.has_chunk, indexes)):
             fingerprints.append(build_fingerprint(chunks.read_range(item), is_named=True))
     yield from fingerprints
-    if chunks.spec.chunk_bytes != SHARD_CHUNK_BYTES:
+    if size != SHARD_CHUNK_BYTES:
         ranges = merge_ranges(item for record in records for item in record.ranges)
         yield from build_lf_fingerprints(_recover_cr_documents(chunks, ranges, fingerprints))
 

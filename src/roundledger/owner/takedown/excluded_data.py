@@ -20,8 +20,9 @@ from roundledger.owner.takedown.fingerprints import (
     find_fingerprints,
 )
 from roundledger.owner.takedown.sealed_fingerprints import download_records
-from roundledger.owner.takedown.search import find_occurrences
+from roundledger.owner.takedown.search import ChunkDecoder, find_occurrences
 from roundledger.owner.takedown.signed_removals import read_saved_digests
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
@@ -35,12 +36,12 @@ from roundledger.protocol.takedowns import (
     merge_exclusions,
     merge_ranges,
 )
-from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.dataset_shards import ShardedDataset, open_added_dataset
 from roundledger.training.dataset import (
     Dataset,
+    JoinedDataset,
     PartialDataset,
     WholeDataset,
-    count_chunks,
     hash_chunk,
 )
 
@@ -85,12 +86,16 @@ def _refuse_copies(dataset: Dataset, copies: Iterable[_Copy]) -> None:
 
 
 def check_fingerprints(
-    dataset: Dataset, recipe: Recipe, fingerprints: Collection[Fingerprint]
+    dataset: Dataset,
+    recipe: Recipe,
+    fingerprints: Collection[Fingerprint],
+    decode_chunk: ChunkDecoder | None = None,
 ) -> None:
+    """Without `decode_chunk`, `dataset` is that of `recipe`."""
     if recipe.shards and (decoded := [item for item in fingerprints if item.is_decoded]):
         from roundledger.owner.models.token_text import TokenText
 
-        decode_chunk = TokenText(recipe, dataset).decode_chunk
+        decode_chunk = decode_chunk or TokenText(recipe, dataset).decode_chunk
         _refuse_copies(dataset, find_fingerprints(dataset, decoded, decode_chunk))
     stored = [item for item in fingerprints if not item.is_decoded]
     _refuse_copies(dataset, _find_stored_copies(dataset, stored))
@@ -121,11 +126,11 @@ class ExcludedData:
         _refuse_copies(dataset, self._find_copies(dataset))
 
     def _find_copies(self, dataset: Dataset) -> Iterator[_Copy]:
-        spec = self.chunks.spec
-        if dataset.spec == spec:
-            erased_indexes = (item.start for item in self.removed.ranges)
-            yield None, spec.chunk_bytes * min([*self.served_indexes, *erased_indexes])
-            return
+        for index in sorted([*self.served_indexes, *(item.start for item in self.removed.ranges)]):
+            spec, leaf_index = self.chunks.locate_chunk(index)
+            if spec == dataset.spec:
+                yield None, spec.chunk_bytes * leaf_index
+                return
         chunks = (self.chunks.get_chunk(index).data for index in self.served_indexes)
         if patterns := [data for data in chunks if len(data) >= CONTEXT_BYTES]:
             offsets = {index: item.start for index, item in find_occurrences(dataset, patterns)}
@@ -138,16 +143,17 @@ class ExcludedData:
         # By pattern: the erased range, and the offset of its start from the pattern's.
         patterns, anchors = list[bytes](), list[tuple[ChunkRange, int]]()
         for item in ranges:
-            if item.start:
+            span = self.chunks.get_dataset_indexes(item.start)
+            if item.start > span.start:
                 patterns.append(self.chunks.get_chunk(item.start - 1).data[-CONTEXT_BYTES:])
                 anchors.append((item, CONTEXT_BYTES))
-            if item.stop < count_chunks(spec):
+            if item.stop < span.stop:
                 patterns.append(self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES])
                 anchors.append((item, (item.start - item.stop) * spec.chunk_bytes))
         digests = dict(zip(list_range_indexes(ranges), self.removed.digests, strict=False))
         for pattern_index, found in find_occurrences(dataset, patterns) if patterns else ():
             item, distance = anchors[pattern_index]
-            start = found.start + distance
+            start, span = found.start + distance, self.chunks.get_dataset_indexes(item.start)
             if digests:
                 for index in range(item.start, item.stop):
                     data = self._read_chunk(dataset, start, item, index)
@@ -157,16 +163,16 @@ class ExcludedData:
                             start + (index - item.start) * spec.chunk_bytes,
                         )
             # The removal of shards has no digests, so only an unchanged length shows the data.
-            elif (distance > 0 or start == item.start == 0) and item.stop < count_chunks(spec):
+            elif (distance > 0 or (start, item.start) == (0, span.start)) and item.stop < span.stop:
                 following = self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES]
                 if self._read_chunk(dataset, start, item, item.stop).startswith(following):
                     yield None, start
 
     def _read_chunk(self, dataset: Dataset, start: int, erased: ChunkRange, index: int) -> bytes:
         """Return what would be the old chunk `index` if `erased` began at byte `start`."""
-        spec = self.chunks.spec
+        spec, leaf_index = self.chunks.locate_chunk(index)
         start += (index - erased.start) * spec.chunk_bytes
-        stop = start + min(spec.chunk_bytes, spec.byte_count - index * spec.chunk_bytes)
+        stop = start + min(spec.chunk_bytes, spec.byte_count - leaf_index * spec.chunk_bytes)
         byte_range = range(start, min(stop, dataset.spec.byte_count))
         return dataset.read_range(byte_range) if byte_range and start >= 0 else b""
 
@@ -175,14 +181,20 @@ async def collect_chunks(
     downloader: Downloader, chunks: PartialDataset, indexes: Sequence[int], shards_path: Path | None
 ) -> list[int]:
     """Add to `chunks`, and return those of `indexes` that the owner has erased from all shards."""
-    if (shards := downloader.manifest.recipe.shards) is None:
-        await downloader.fill_chunks(chunks, indexes)
-        return []
+    shards = downloader.manifest.recipe.shards
     if shards_path:
-        local = ShardedDataset(shards_path, chunks.spec, shards)
+        first = (
+            ShardedDataset(shards_path, chunks.spec, shards)
+            if shards
+            else PartialDataset(chunks.spec)
+        )
+        local = JoinedDataset([first, *(open_added_dataset(shards_path, i) for i in chunks.added)])
         for index in indexes:
             with suppress(VerificationError):
-                chunks.add_chunk(local.get_chunk(index))
+                chunks.set_chunk(index, local.get_chunk(index))
+    if shards is None:
+        await downloader.fill_chunks(chunks, indexes)
+        return []
     try:
         await downloader.fill_chunks(chunks, indexes)
     except NotFoundError:
@@ -202,12 +214,14 @@ async def fetch_excluded_data(
     if not manifest.rules.allows_takedowns:
         return None
     takedowns = await Reader(session).fetch_takedowns()
-    chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
+    chunks = PartialDataset(manifest.recipe.dataset, added=list_added_specs(takedowns.training))
+    removed = takedowns.removed
     indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
     if owner_path and indexes:
         await download_records(session, Owner(owner_path.parent))
     if owner_path:  # The chunks of a lost removal are erased, and have fingerprints.
-        signed = set(list_range_indexes(read_signed_ranges(owner_path)))
+        ranges = (i for i in read_signed_ranges(owner_path) if chunks.get_dataset_indexes(i.start))
+        signed = set(list_range_indexes(ranges))
         indexes = sorted(signed.difference(read_saved_digests(owner_path)).union(indexes))
     if not indexes:
         return None
@@ -217,7 +231,7 @@ async def fetch_excluded_data(
         ranges = (ChunkRange(index, index + 1) for index in absent)
         removed = RemovedChunks(merge_ranges((*removed.ranges, *ranges)))
     neighbours = {index for item in removed.ranges for index in (item.start - 1, item.stop)}
-    await downloader.fill_chunks(chunks, sorted(neighbours - {-1, count_chunks(chunks.spec)}))
+    await downloader.fill_chunks(chunks, filter(chunks.get_dataset_indexes, neighbours))
     return ExcludedData(
         chunks, list(filter(chunks.has_chunk, indexes)), removed, takedowns.exclusions
     )

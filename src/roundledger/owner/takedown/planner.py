@@ -1,7 +1,7 @@
 """Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -24,13 +24,16 @@ from roundledger.owner.takedown.fingerprints import (
     save_fingerprints,
 )
 from roundledger.owner.takedown.search import find_occurrences, list_cr_variants, normalize_text
-from roundledger.owner.takedown.served_shards import ServedShards
+from roundledger.owner.takedown.served_shards import ServedShards, open_served_additions
 from roundledger.owner.takedown.signed_removals import (
     build_removed_chunks,
     map_digests,
     read_saved_digests,
     save_removal,
 )
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs, get_byte_offsets
+from roundledger.protocol.amendments import list_added_specs
+from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.api.stripes import (
     GET_SUM,
     GET_UPDATES,
@@ -58,9 +61,15 @@ from roundledger.protocol.takedowns import (
     merge_ranges,
 )
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
-from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.dataset_shards import ShardedDataset, open_added_dataset
 from roundledger.storage.local_files import read_file
-from roundledger.training.dataset import Dataset, PartialDataset, hash_chunk, verify_text
+from roundledger.training.dataset import (
+    Dataset,
+    JoinedDataset,
+    PartialDataset,
+    hash_chunk,
+    verify_text,
+)
 from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
 
@@ -91,6 +100,8 @@ class TakedownPlanner:
         self._reader = Reader(session)
         self._manifest = manifest = directory.read_run().manifest
         self._spec = manifest.recipe.dataset
+        # Known once `_fetch_takedowns` has run.
+        self._added: AddedSpecs = ()
         self._program = load_program(manifest.recipe)
         self._downloader = Downloader(session, manifest)
 
@@ -102,16 +113,36 @@ class TakedownPlanner:
         includes_erased: bool = False,
     ) -> tuple[ChunkRange, ...]:
         """Return the chunks that overlap `byte_ranges` or any copy of a document in `paths`."""
-        for item in byte_ranges:
-            if item.stop > self._spec.byte_count:
-                raise ConfigurationError(
-                    f"byte {item.stop - 1} is beyond the dataset's {self._spec.byte_count} bytes"
-                )
+        await self._check_ranges(byte_ranges)
         found = await self._find_documents(paths, text_field, includes_erased) if paths else []
         size = self._spec.chunk_bytes
         return merge_ranges(
             ChunkRange(item.start // size, -(-item.stop // size)) for item in (*byte_ranges, *found)
         )
+
+    async def _check_ranges(self, byte_ranges: Sequence[range]) -> None:
+        """Only a range in an added dataset needs the servers."""
+        stride_bytes = DATASET_STRIDE_CHUNKS * self._spec.chunk_bytes
+        if any(item.start >= max(stride_bytes, self._spec.byte_count) for item in byte_ranges):
+            await self._fetch_takedowns()
+        for item in byte_ranges:
+            index = item.start // stride_bytes if item.start >= self._spec.byte_count else 0
+            if index > len(self._added):
+                raise ConfigurationError(f"the run has no added dataset {index}")
+            offsets = get_byte_offsets(index, (self._spec, *self._added)[index])
+            if item.stop > offsets.stop:
+                raise ConfigurationError(
+                    f"byte {item.stop - 1 - offsets.start} is beyond the dataset's "
+                    f"{len(offsets)} bytes"
+                )
+
+    async def _fetch_takedowns(self) -> Takedowns:
+        takedowns = await self._reader.fetch_takedowns()
+        self._added = list_added_specs(takedowns.training)
+        return takedowns
+
+    def _create_cache(self) -> PartialDataset:
+        return PartialDataset(self._spec, added=self._added)
 
     async def select_new_ranges(self, ranges: Sequence[ChunkRange]) -> tuple[ChunkRange, ...]:
         """A range that is excluded again would count twice towards the run's limit."""
@@ -127,7 +158,9 @@ class TakedownPlanner:
         ranges = [item[:MAX_DOCUMENT_BYTES] for item in byte_ranges if len(item) >= MIN_CHUNK_BYTES]
         if not ranges:
             return
-        local, served = self._open_local_dataset(), PartialDataset(self._spec)
+        await self._check_ranges(ranges)
+        added = (open_added_dataset(self._directory.shards_path, spec) for spec in self._added)
+        local, served = JoinedDataset([self._open_local_dataset(), *added]), self._create_cache()
         for item in ranges:
             try:
                 try:
@@ -157,9 +190,9 @@ class TakedownPlanner:
     async def _find_documents(
         self, paths: Sequence[Path], text_field: str, includes_erased: bool
     ) -> list[range]:
-        recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
+        recipe, removed = self._manifest.recipe, (await self._fetch_takedowns()).removed
         dataset: Dataset
-        decode_chunk, lost = None, dict[int, Digest]()
+        decode_chunk, decode_added_chunk, lost = None, None, dict[int, Digest]()
         # The index of a document, and another form of it.
         variants: list[tuple[int, bytes]] = []
         if recipe.shards:
@@ -169,7 +202,7 @@ class TakedownPlanner:
             dataset = ServedShards(local, self._downloader)
             text = await asyncio.to_thread(TokenText, recipe, dataset)
             groups = [text.read_documents(path, text_field) for path in paths]
-            decode_chunk = text.decode_chunk
+            decode_chunk, decode_added_chunk = text.decode_chunk, text.decode_added_chunk
         else:
             if lost := await self._find_lost_removals(removed):
                 removed = build_removed_chunks(map_digests(removed) | lost)
@@ -186,10 +219,18 @@ class TakedownPlanner:
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
         indexes, searched = zip(*enumerate(patterns), *variants, strict=True)
-        found = find_occurrences(dataset, searched, decode_chunk, includes_erased)
-        occurrences = await asyncio.to_thread(
-            set, ((indexes[index], item) for index, item in found)
-        )
+        shards_path = self._directory.shards_path
+        added = open_served_additions(self._downloader, shards_path, self._added, removed.ranges)
+        dataset = JoinedDataset(parts := [dataset, *added])
+
+        def search_datasets() -> Iterator[tuple[int, range]]:
+            for part_index, part in enumerate(parts):
+                decode = decode_added_chunk if part_index else decode_chunk
+                start = get_byte_offsets(part_index, part.spec).start
+                for index, item in find_occurrences(part, searched, decode, includes_erased):
+                    yield indexes[index], range(start + item.start, start + item.stop)
+
+        occurrences = await asyncio.to_thread(set, search_datasets())
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
         # The document of an ancestor's takedown need not be in this run's dataset.
@@ -223,11 +264,12 @@ class TakedownPlanner:
 
     async def _find_lost_removals(self, removed: RemovedChunks) -> dict[int, Digest]:
         """Return the digests of a text's chunks that are erased, although `removed` lacks them."""
-        lost = read_saved_digests(self._directory.owner_path)
+        saved, chunks = read_saved_digests(self._directory.owner_path), self._create_cache()
+        lost = {index: saved[index] for index in filter(chunks.get_dataset_indexes, saved)}
         for index in list(lost):
             with suppress(NotFoundError):
                 if not contains_chunk(removed.ranges, index):
-                    await self._downloader.fill_chunks(PartialDataset(self._spec), [index])
+                    await self._downloader.fill_chunks(chunks, [index])
                 del lost[index]
         return lost
 
@@ -266,7 +308,7 @@ class TakedownPlanner:
 
         It saves the fingerprints of those chunks, for the check of a successor's dataset.
         """
-        takedowns = await self._reader.fetch_takedowns()
+        takedowns = await self._fetch_takedowns()
         if not (ranges := merge_exclusions(takedowns.exclusions)):
             raise ConfigurationError("nothing is excluded; run `roundledger data exclude` first")
         last_round = takedowns.exclusions[-1].first_round - 1
@@ -275,7 +317,7 @@ class TakedownPlanner:
         readers = await self.list_readers(ranges)
         for item in readers:
             await self._require_stored_updates(RoundNumber(item.round_number))
-        previous, dataset = takedowns.removed, PartialDataset(self._spec)
+        previous, dataset = takedowns.removed, self._create_cache()
         digests = read_saved_digests(self._directory.owner_path) | map_digests(previous)
         indexes = list_range_indexes(ranges)
         new_indexes = sorted(set(indexes).difference(list_range_indexes(previous.ranges), digests))

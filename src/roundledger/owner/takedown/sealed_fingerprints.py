@@ -5,7 +5,7 @@ copies are encrypted, and stay off the ledger, which nobody can erase.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from nacl.secret import SecretBox
@@ -39,6 +39,7 @@ T = TypeVar("T")
 
 # With the most ranges that a run can exclude, a part stays below `MAX_SEALED_BYTES`.
 FINGERPRINTS_PER_PART = 400
+_PURPOSE = "keep the hashes of excluded data"
 
 
 def _create_box(owner: Owner) -> SecretBox:
@@ -67,7 +68,7 @@ async def upload_records(
         for request in requests:
             await session.call([node_name], STORE_FINGERPRINTS, request)
 
-    await _call_majority(manifest, store_records)
+    await call_majority(manifest.list_group_names(FINGERPRINT_STRIPE), _PURPOSE, store_records)
 
 
 async def download_records(session: Session, owner: Owner) -> None:
@@ -78,7 +79,8 @@ async def download_records(session: Session, owner: Owner) -> None:
         return await session.call(node_names, READ_FINGERPRINTS, ReadFingerprintsRequest(read))
 
     manifest, owner_path = owner.run.manifest, owner.directory.owner_path
-    listings = await _call_majority(manifest, lambda name: read_records([name], None))
+    names = manifest.list_group_names(FINGERPRINT_STRIPE)
+    listings = await call_majority(names, _PURPOSE, lambda name: read_records([name], None))
     digests = {digest for reply in listings.values() for digest in reply.digests}
     local = seal_records(owner, read_applied_records(owner_path))
     for digest in sorted(digests.difference(item.body.digest for item in local)):
@@ -92,11 +94,11 @@ async def download_records(session: Session, owner: Owner) -> None:
         save_documents(owner_path, record)
 
 
-async def _call_majority(
-    manifest: Manifest, call_node: Callable[[str], Awaitable[T]]
+async def call_majority(
+    names: Sequence[str], purpose: str, call_node: Callable[[str], Awaitable[T]]
 ) -> Mapping[str, T]:
-    """Return the results of the first majority of the group to answer, by node name."""
-    names, results = manifest.list_group_names(FINGERPRINT_STRIPE), dict[str, T]()
+    """Return the results of the first majority of `names` to answer, by node name."""
+    results = dict[str, T]()
 
     async def collect_result(name: str) -> None:
         results[name] = await call_node(name)
@@ -116,6 +118,5 @@ async def _call_majority(
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
     raise UnavailableError(
-        f"no majority of {', '.join(names)}, which keep the hashes of excluded data, "
-        f"answered: {errors[0]}"
+        f"no majority of {', '.join(names)}, which {purpose}, answered: {errors[0]}"
     )

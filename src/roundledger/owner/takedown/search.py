@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
 
+from roundledger.protocol.added_data import select_local_ranges
 from roundledger.training.dataset import Dataset, count_chunks
 
 SEARCH_BATCH_CHUNKS = 1024
@@ -84,7 +85,7 @@ class _PatternIndex:
 
 
 def _list_intact_ranges(dataset: Dataset) -> list[range]:
-    erased = dataset.removed.ranges
+    erased = select_local_ranges(dataset.removed.ranges, range(count_chunks(dataset.spec)))
     starts = [0, *(item.stop for item in erased)]
     stops = [*(item.start for item in erased), count_chunks(dataset.spec)]
     return list(filter(None, map(range, starts, stops)))

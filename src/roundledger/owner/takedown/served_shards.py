@@ -1,11 +1,15 @@
 """The owner's shards, completed from the servers. A takedown may have deleted the local ones."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from roundledger.client.transfers import Downloader
+from roundledger.protocol.added_data import AddedSpecs, get_chunk_indexes, select_local_ranges
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.takedowns import contains_chunk
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, contains_chunk
+from roundledger.storage.dataset_shards import open_added_dataset
 from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, count_chunks
 
 DOWNLOAD_BATCH_CHUNKS = 512
@@ -34,3 +38,19 @@ class ServedShards(Dataset):
             download = self._downloader.fill_chunks(self._batch, kept)
             asyncio.run_coroutine_threadsafe(download, self._loop).result()
         return self._batch.get_chunk(chunk_index)
+
+
+def open_served_additions(
+    downloader: Downloader,
+    shards_path: Path | None,
+    added: AddedSpecs,
+    skipped_ranges: Sequence[ChunkRange],
+) -> list[ServedShards]:
+    """Return the added datasets, in which the chunks of `skipped_ranges` count as removed."""
+    datasets = []
+    for index, spec in enumerate(added, 1):
+        local = open_added_dataset(shards_path, spec) if shards_path else PartialDataset(spec)
+        ranges = select_local_ranges(skipped_ranges, get_chunk_indexes(index, spec))
+        local.removed = RemovedChunks(ranges)
+        datasets.append(ServedShards(local, downloader))
+    return datasets

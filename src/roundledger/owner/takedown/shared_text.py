@@ -15,7 +15,8 @@ from roundledger.owner.takedown.fingerprints import (
     find_fingerprints,
     select_edge_digests,
 )
-from roundledger.owner.takedown.served_shards import ServedShards
+from roundledger.owner.takedown.served_shards import ServedShards, open_served_additions
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.takedowns import RemovedChunks, merge_exclusions, merge_ranges
@@ -70,8 +71,11 @@ async def _find_kept_copies(
     local: Dataset = PartialDataset(manifest.recipe.dataset)
     if shards_path and manifest.recipe.shards:
         local = ShardedDataset(shards_path, local.spec, manifest.recipe.shards)
-    kept = ServedShards(local, Downloader(session, manifest))
-    listed = merge_exclusions((await Reader(session).fetch_takedowns()).exclusions)
+    downloader, takedowns = Downloader(session, manifest), await Reader(session).fetch_takedowns()
+    kept, listed = ServedShards(local, downloader), merge_exclusions(takedowns.exclusions)
     signed = read_signed_ranges(owner_path) if owner_path else ()
     kept.removed = RemovedChunks(merge_ranges((*listed, *signed)))
-    return await asyncio.to_thread(set, (item for item, _ in find_fingerprints(kept, fingerprints)))
+    added = list_added_specs(takedowns.training)
+    parts = kept, *open_served_additions(downloader, shards_path, added, kept.removed.ranges)
+    found = (item for part in parts for item, _ in find_fingerprints(part, fingerprints))
+    return await asyncio.to_thread(set, found)
