@@ -5,12 +5,17 @@ from collections import deque
 from typing import NoReturn
 
 SAMPLE_INTERVAL_SECONDS = 0.025
+# For a node whose stalls cause no election. Each sample wakes the process.
+COARSE_SAMPLE_INTERVAL_SECONDS = 0.5
 PERIOD_SECONDS = 60
 PERIOD_COUNT = 5
 
 
 class StallMeter:
-    def __init__(self) -> None:
+    def __init__(self, *, is_coarse: bool = False) -> None:
+        self._interval_seconds = (
+            COARSE_SAMPLE_INTERVAL_SECONDS if is_coarse else SAMPLE_INTERVAL_SECONDS
+        )
         # The longest stall of each recent period, the newest last.
         self._maxima_seconds = deque([0.0], maxlen=PERIOD_COUNT)
 
@@ -25,8 +30,8 @@ class StallMeter:
         loop = asyncio.get_running_loop()
         period_end_seconds = loop.time() + PERIOD_SECONDS
         while True:
-            due_seconds = loop.time() + SAMPLE_INTERVAL_SECONDS
-            await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+            due_seconds = loop.time() + self._interval_seconds
+            await asyncio.sleep(self._interval_seconds)
             if (now_seconds := loop.time()) >= period_end_seconds:
                 period_end_seconds = now_seconds + PERIOD_SECONDS
                 self._maxima_seconds.append(0.0)

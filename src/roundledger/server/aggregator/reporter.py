@@ -19,6 +19,7 @@ from roundledger.server.aggregator.ingest.pending import Stage
 from roundledger.server.aggregator.ingest.relay import compute_spacing_ms
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.store.changes import compute_routine_delay_ms
 
 # Short, because the first commit after a failover waits for the reports.
 RETRY_INTERVAL_MS = 25
@@ -57,12 +58,13 @@ class Reporter:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_disk())
             await self._changes.run_reconciler(
-                self._send_report, RETRY_INTERVAL_MS, max(1, self._settings.report_interval_ms // 2)
+                self._send_report, RETRY_INTERVAL_MS, max(1, self._interval_ms // 2)
             )
 
     async def _watch_disk(self) -> NoReturn:
         while True:
-            await asyncio.sleep(self._settings.report_interval_ms / 1000)
+            delay_ms = compute_routine_delay_ms(self._ledger.state)
+            await asyncio.sleep(max(self._settings.report_interval_ms, delay_ms) / 1000)
             had_space = self._space.can_open_round()
             await self._space.measure_disk()
             if had_space != self._space.can_open_round():

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import NoReturn
 
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.catalog import RoundState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import Stripe
@@ -21,6 +22,9 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 READ_OVERHEAD_BYTES = 256 * 1024
 # Archived objects are downloaded at random, so that a request transfers this much on average.
 MEAN_DOWNLOAD_BYTES = 64 * 1024
+# A pause lasts one `scrub_interval_ms` for each such part of the pass before it, within limits.
+PASS_MS_PER_INTERVAL = 10_000
+MAX_PAUSE_INTERVALS = 60
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,12 @@ async def wait_for_rate_limit(stripe: Stripe, byte_count: int) -> None:
     await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
 
 
+def compute_pause_ms(settings: AggregatorSettings, pass_ms: int) -> float:
+    """Otherwise a few gigabytes would be read as often as the rate limit allows."""
+    interval_count = min(MAX_PAUSE_INTERVALS, max(1, pass_ms / PASS_MS_PER_INTERVAL))
+    return interval_count * settings.scrub_interval_ms
+
+
 class Scrubber:
     def __init__(self, store: StripeStore, random: Random, media: Sequence[Medium]) -> None:
         self._store = store
@@ -47,8 +57,10 @@ class Scrubber:
         await run_concurrently(map(self._scrub_medium, self._media))
 
     async def _scrub_medium(self, medium: Medium) -> NoReturn:
+        pass_ms = 0
         while True:
-            await asyncio.sleep(self._store.stripe.settings.scrub_interval_ms / 1000)
+            await asyncio.sleep(compute_pause_ms(self._store.stripe.settings, pass_ms) / 1000)
+            start_ms = get_monotonic_ms()
             for check in medium.checks:
                 with suppress(*RECOVERABLE_ERRORS):
                     await check()
@@ -56,6 +68,7 @@ class Scrubber:
                 for check_round in medium.round_checks:
                     with suppress(*RECOVERABLE_ERRORS):
                         await check_round(round_number)
+            pass_ms = get_monotonic_ms() - start_ms
 
     def _iterate_rounds(self) -> Iterator[int]:
         """A random start covers all final rounds even if no process lives for a whole pass."""
