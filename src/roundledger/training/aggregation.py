@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
 import numpy as np
@@ -206,12 +206,17 @@ class StripeSum:
         self.update_count -= len(payloads)
 
     def compute_digest(self) -> Digest:
-        """Hash the update count and the totals, all as little-endian int64."""
-        hasher = create_hasher("aggregate").update(self.update_count.to_bytes(8, "little"))
-        for start in range(0, len(self.totals), BLOCK_PARAMETERS):
-            block = self.totals[start : start + BLOCK_PARAMETERS]
+        return hash_totals(self.update_count, [self.totals])
+
+
+def hash_totals(update_count: int, parts: Iterable[Accumulator]) -> Digest:
+    """Hash the update count and the concatenated totals, all as little-endian int64."""
+    hasher = create_hasher("aggregate").update(update_count.to_bytes(8, "little"))
+    for totals in parts:
+        for start in range(0, len(totals), BLOCK_PARAMETERS):
+            block = totals[start : start + BLOCK_PARAMETERS]
             hasher.update(block.astype("<i8", copy=False).view(np.uint8).data)
-        return hasher.digest()
+    return hasher.digest()
 
 
 class StateDraft:

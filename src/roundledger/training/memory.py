@@ -8,7 +8,6 @@ journal/real-size.md.
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
-from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,11 +59,9 @@ def lend_array(array: NDArray[Scalar]) -> tuple[NDArray[Scalar], Callable[[], ND
 
 
 def free_spare_blocks() -> None:
-    """Keep one unused block of each size, for background work. Call it while most are in use."""
+    """Call it while the blocks that every round needs are in use."""
     for spare_blocks in list(_spare_blocks.values()):
-        with suppress(IndexError):  # Another thread took the last one.
-            while len(spare_blocks) > 1:
-                spare_blocks.popleft()
+        spare_blocks.clear()
 
 
 def _release_block(block: NDArray[np.uint8]) -> None:

@@ -7,16 +7,18 @@ See journal/compact-sums.md and journal/vector-sum-code.md, and docs/storage.md 
 """
 
 import struct
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.recipe import Recipe
-from roundledger.training.aggregation import TOTAL_WIDTHS, StripeSum
+from roundledger.training.aggregation import TOTAL_WIDTHS, StripeSum, hash_totals
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.intrinsics import (
     MASK_BITS,
@@ -69,11 +71,22 @@ def decode_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: in
     if not is_compact(data, len(recipe.get_stripe_range(stripe_index))):
         return StripeSum.from_buffer(recipe, stripe_index, data, update_count)
     stripe_sum = StripeSum(recipe, stripe_index, is_zeroed=False)
-    if _decode_totals(data, stripe_sum.totals.astype(np.int32, copy=False)) + 1 < len(data):
-        raise DecodingError(f"a compact sum of {len(data)} bytes continues after its last block")
+    totals = stripe_sum.totals.astype(np.int32, copy=False)
+    blocks = (totals[start : start + BLOCK_TOTALS] for start in range(0, len(totals), BLOCK_TOTALS))
+    deque(_decode_blocks(data, blocks), maxlen=0)
     stripe_sum.update_count = update_count
     stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
     return stripe_sum
+
+
+def hash_encoded_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: int) -> Digest:
+    """Return the digest of `decode_sum`'s result. A compact sum takes the memory of one block."""
+    count = len(recipe.get_stripe_range(stripe_index))
+    if not is_compact(data, count):
+        return decode_sum(recipe, stripe_index, data, update_count).compute_digest()
+    buffer = np.empty(min(count, BLOCK_TOTALS), np.int32)
+    blocks = (buffer[: count - start] for start in range(0, count, BLOCK_TOTALS))
+    return hash_totals(update_count, _decode_blocks(data, blocks))
 
 
 def _encode_totals(totals: Int32Array) -> bytes:
@@ -83,8 +96,8 @@ def _encode_totals(totals: Int32Array) -> bytes:
     return b"".join(parts)
 
 
-def _decode_totals(data: Buffer, totals: Int32Array) -> int:
-    """Fill `totals`, and return how many bytes were read."""
+def _decode_blocks(data: Buffer, blocks: Iterable[Int32Array]) -> Iterator[Int32Array]:
+    """Fill and yield each of `blocks`."""
     view, offset = memoryview(data), len(MAGIC)
     if view[:offset] != MAGIC:
         raise DecodingError(f"a sum of {len(view)} bytes has an unknown encoding")
@@ -96,7 +109,7 @@ def _decode_totals(data: Buffer, totals: Int32Array) -> int:
             raise DecodingError(f"a compact sum ends after {len(view)} bytes")
         return np.frombuffer(view[start:offset], type_name)
 
-    for start in range(0, len(totals), BLOCK_TOTALS):
+    for block_index, block in enumerate(blocks):
         value_count, word_count, escape_count = map(int, read_array("<u4", 3))
         values = np.append(read_array("<i4", value_count), _ESCAPE_VALUE)
         frequencies = read_array("<u2", value_count).astype(np.int64)
@@ -105,15 +118,16 @@ def _decode_totals(data: Buffer, totals: Int32Array) -> int:
         words = np.pad(read_array("<u4", word_count), (0, _LANE_COUNT))
         escapes = np.pad(read_array("<i4", escape_count), (0, _LANE_COUNT))
         if not (frequencies.all() and frequencies.sum() < _SLOT_COUNT):
-            raise DecodingError(f"the block at total {start} of a compact sum has no valid table")
+            raise DecodingError(f"block {block_index} of a compact sum has no valid table")
         frequencies = np.append(frequencies, _SLOT_COUNT - frequencies.sum())
         symbols = np.repeat(np.arange(value_count + 1, dtype=np.uint16), frequencies)
         table = values.astype(np.uint64) << np.uint64(32) | _pack_table(frequencies)
-        block = totals[start : start + BLOCK_TOTALS]
         _decode_symbols(words, states, symbols, table, escapes, padded := _pad_block(block))
         if padded is not block:
             block[:] = padded[: len(block)]
-    return offset
+        yield block
+    if offset + 1 < len(view):
+        raise DecodingError(f"a compact sum of {len(view)} bytes continues after its last block")
 
 
 def _pad_block(block: Int32Array) -> Int32Array:

@@ -262,6 +262,7 @@ class Deriver:
             self._early_deltas = [(number, step.delta_digest)]
             self._store.changes.notify()
             held = await self.stepper.hash_step(step, seal_index)
+        self._sums.keep_parity(held.commit)
         if not is_resummed:
             self._sums.latest = held.commit, stripe_sum
             if self._stripe.holds_one_state:

@@ -17,6 +17,7 @@ from roundledger.server.aggregator.derive.leverages import LeverageCache
 from roundledger.server.aggregator.derive.running_sum import RunningSum
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -41,6 +42,8 @@ class RoundSums:
         self._running_sums: dict[int, RunningSum] = {}
         # The sum that was derived last, until it has been screened and stored.
         self.latest: tuple[StripeCommit, StripeSum] | None = None
+        # That of the latest result of `finish_sum`.
+        self._parity: RunningParity | None = None
 
     async def add_arrivals(self, round_: Round) -> None:
         ledger = self._store.ledger
@@ -56,9 +59,15 @@ class RoundSums:
             await self.add_arrivals(round_)
             return None
         digests = round_.list_update_digests()
-        stripe_sum = await (await self._obtain_running_sum(round_)).correct(digests)
+        running = await self._obtain_running_sum(round_)
+        stripe_sum, self._parity = await running.correct(digests), running.parity
         del self._running_sums[round_.round_number]
         return stripe_sum
+
+    def keep_parity(self, commit: StripeCommit) -> None:
+        """`commit` is this member's result for the sum that `finish_sum` has just returned."""
+        if self._parity:
+            self._store.parities.put(commit, self._parity)
 
     def release_running_sums(self, derived_round: int) -> None:
         for number in [number for number in self._running_sums if number <= derived_round]:
@@ -148,7 +157,13 @@ class RoundSums:
             stored if is_reusable else None,
             partial(self._add_batch, round_),
             keeps_payloads=is_sampled and self._will_screen(round_),
+            builds_parity=self._will_write_parity(round_.round_number),
         )
+
+    def _will_write_parity(self, round_number: int) -> bool:
+        """With `archive_sums`, the other members copy that of the first."""
+        is_copied = self._store.stripe.settings.archive_sums and self._peers.get_rank(round_number)
+        return bool(self._store.archive) and not is_copied
 
     def _will_screen(self, round_: Round) -> bool:
         """Screeners ask the first member of the round's rotation first."""

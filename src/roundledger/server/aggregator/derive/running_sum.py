@@ -10,7 +10,8 @@ from roundledger.concurrency import compute_by_size
 from roundledger.ledger.state import Round
 from roundledger.planning.intervals import compute_remaining_ms
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
+from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.storage.disk import DamagedRecordError
@@ -20,6 +21,9 @@ from roundledger.training.aggregation import StripeSum
 # commit waits for all that remain at the seal.
 LATE_ROUND_FRACTION = 1 / 30
 LATE_BATCH_FRACTION = 1 / 4
+# Adding this many dense bytes takes about as long as the switch to a thread and back.
+MIN_BATCH_BYTES = 2 * MEBIBYTE
+MIN_BATCHES_PER_ROUND = 4
 
 # Adds the payloads of these update digests to the sum.
 AddBatch = Callable[[StripeSum, Sequence[Digest], Sequence[Buffer]], Awaitable[None]]
@@ -34,6 +38,7 @@ class RunningSum:
         add_batch: AddBatch,
         *,
         keeps_payloads: bool,
+        builds_parity: bool,
     ) -> None:
         """Take over the totals of `start`, the sum of an earlier seal of the round."""
         self._store = store
@@ -45,12 +50,19 @@ class RunningSum:
         self._sum = start.stripe_sum if start else None
         self._digests = start.update_digests if start else Counter()
         self._arrival_count = len(self._list_arrivals()) if start else 0
+        has_parity = builds_parity and not start
+        self.parity = RunningParity(store.stripe.payload_bytes) if has_parity else None
 
     async def add_arrivals(self) -> None:
         """Add stored updates, on the assumption that the ledger will accept them."""
-        arrivals, state = self._list_arrivals(), self._store.ledger.state
+        arrivals, state, stripe = self._list_arrivals(), self._store.ledger.state, self._stripe
         is_late = compute_remaining_ms(state) < LATE_ROUND_FRACTION * state.policy.round_ms
-        min_count = self._stripe.sparse_batch_count * (LATE_BATCH_FRACTION if is_late else 1)
+        dense_count = min(
+            MIN_BATCH_BYTES // stripe.payload_bytes,
+            len(state.active_hosts) // MIN_BATCHES_PER_ROUND,
+        )
+        batch_count = max(stripe.sparse_batch_count, dense_count)
+        min_count = batch_count * (LATE_BATCH_FRACTION if is_late else 1)
         if len(arrivals) - self._arrival_count < min_count:
             return
         digests, self._arrival_count = arrivals[self._arrival_count :], len(arrivals)
@@ -67,9 +79,10 @@ class RunningSum:
                 payloads = await self._store.rounds.read(self.round_number, batch)
                 await asyncio.to_thread((await self._obtain_sum()).subtract_payloads, payloads)
                 self._digests.subtract(batch)
+                await self._toggle_parity(payloads)
         except DamagedRecordError:
             # Only accepted updates are repaired, so this one can never be subtracted.
-            self._sum, self._digests = None, Counter()
+            self._sum, self._digests, self.parity = None, Counter(), None
         await self._add_updates(list((sealed - self._digests).elements()))
         return await self._obtain_sum()
 
@@ -91,3 +104,9 @@ class RunningSum:
             payloads = await store.load_payloads(number, batch, is_last_use=is_last_use)
             await self._add_batch(await self._obtain_sum(), batch, payloads)
             self._digests.update(batch)
+            await self._toggle_parity(payloads)
+
+    async def _toggle_parity(self, payloads: Sequence[Buffer]) -> None:
+        if self.parity:
+            byte_count = len(payloads) * self._stripe.payload_bytes
+            await compute_by_size(byte_count, partial(self.parity.toggle_payloads, payloads))

@@ -4,7 +4,6 @@ import asyncio
 from functools import partial
 from typing import NoReturn
 
-from roundledger.concurrency import compute_by_size
 from roundledger.ledger.authentication import hash_signature_check
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -23,7 +22,7 @@ from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ledger_view import RoundContent
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.store.verified import verify_update
+from roundledger.server.aggregator.store.verified import run_update_check, verify_update
 from roundledger.server.key_limits import BYTES_PER_REQUEST, KeyLimiter, TrackedRequest
 
 ARRIVAL_RETRY_MS = 1_000
@@ -88,8 +87,9 @@ class UploadHandler:
                     signer_index = upload.header.body.executor_index
                     check_digest = hash_signature_check(ledger.state, upload.header, signer_index)
                     await ledger.require_current(upload.min_log_index)
-                    if (size := len(upload.payload)) or not upload.omits_payload:
-                        update = await compute_by_size(size, partial(self._verify_payload, upload))
+                    if upload.payload or not upload.omits_payload:
+                        verify_payload = partial(self._verify_payload, upload)
+                        update = await run_update_check(self._stripe, verify_payload)
                 case Step.STORE:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:

@@ -7,6 +7,8 @@ Its size tells which. Its first record names the commit, and the others have a f
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 from roundledger.protocol.api.reads import GET_ROUND, RoundRead, RoundReply
 from roundledger.protocol.api.stripes import ByteRange
@@ -21,7 +23,7 @@ from roundledger.server.aggregator.store.history_store import (
     HistoryStore,
     build_trailer,
 )
-from roundledger.server.aggregator.store.verified import sum_verified_updates, verify_sum
+from roundledger.server.aggregator.store.verified import check_sum, sum_verified_updates, verify_sum
 from roundledger.server.aggregator.stripe import (
     MAX_TRANSFER_BYTES,
     Stripe,
@@ -40,6 +42,7 @@ _KEPT_UPDATE_PATTERN = rf"[0-9]+\.{KEPT_UPDATE_SUFFIX}"
 # Part of the stored format. It divides `MAX_TRANSFER_BYTES`.
 BACKUP_RECORD_BYTES = 256 * 1024
 
+ResultT = TypeVar("ResultT")
 # Takes a start and a stop offset.
 RangeReader = Callable[[int, int], Awaitable[ByteRange]]
 
@@ -120,12 +123,19 @@ class BackupStore:
         """Return the round's verified sum, if its backup is intact."""
         if await self.has_backup(commit):
             with suppress(DamagedRecordError, VerificationError):
-                return await self._read_sum(self._format_name(commit), commit)
+                return await self.verify_content(commit, partial(self.read_range, commit))
         return None
 
     async def verify_content(self, commit: StripeCommit, read_range: RangeReader) -> StripeSum:
         """Return the sum that a backup's bytes give, or raise `VerificationError`."""
+        return await self._verify_bytes(commit, read_range, verify_sum)
 
+    async def _verify_bytes(
+        self,
+        commit: StripeCommit,
+        read_range: RangeReader,
+        verify_encoded: Callable[[Stripe, StripeCommit, Buffer], ResultT],
+    ) -> StripeSum | ResultT:
         async def read_bytes(start: int, stop: int) -> memoryview:
             return (await read_range(start, stop)).data
 
@@ -134,7 +144,7 @@ class BackupStore:
             if len(await read_bytes(max(0, size - 1), size + 1)) == min(1, size):
                 return await sum_verified_updates(self._stripe, commit, read_bytes)
         data = await read_bytes(0, MAX_INTEGER)
-        return await asyncio.to_thread(verify_sum, self._stripe, commit, data)
+        return await asyncio.to_thread(verify_encoded, self._stripe, commit, data)
 
     async def write_backup(self, commit: StripeCommit, read_range: RangeReader) -> None:
         """Raise `VerificationError` unless the written bytes give the commit's sum."""
@@ -151,7 +161,7 @@ class BackupStore:
                     if not records or start + MAX_TRANSFER_BYTES >= part.total_bytes:
                         break
                 await asyncio.to_thread(segment.sync)
-            await self._read_sum(temporary_name, commit)
+            await self._verify_bytes(commit, self._open_reader(temporary_name, commit), check_sum)
             await asyncio.to_thread(disk.rename_file, temporary_name, name)
         except RECOVERABLE_ERRORS:
             await asyncio.to_thread(disk.delete_file, temporary_name)
@@ -167,11 +177,8 @@ class BackupStore:
     def _format_name(self, commit: StripeCommit) -> str:
         return self._history.format_name(commit.round_number, BACKUP_SUFFIX)
 
-    async def _read_sum(self, name: str, commit: StripeCommit) -> StripeSum:
-        return await self.verify_content(
-            commit,
-            lambda start, stop: asyncio.to_thread(self._read_range, name, commit, start, stop),
-        )
+    def _open_reader(self, name: str, commit: StripeCommit) -> RangeReader:
+        return lambda start, stop: asyncio.to_thread(self._read_range, name, commit, start, stop)
 
     def _read_range(self, name: str, commit: StripeCommit, start: int, stop: int) -> ByteRange:
         first_offset, size = HEADER_BYTES + DIGEST_BYTES, BACKUP_RECORD_BYTES

@@ -25,6 +25,7 @@ from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
 from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.round_store import RoundStore
+from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
 from roundledger.server.aggregator.store.verified import (
     matches_digest,
@@ -81,6 +82,10 @@ class StripeStore:
             RemoteBackups(backup_archive, ledger.state.run_id, stripe) if backup_archive else None
         )
         self.deltas: LruCache[Digest, Buffer] = LruCache(stripe.count_cacheable(stripe.delta_bytes))
+        # By this member's own result, until the round's parity file is written.
+        self.parities: LruCache[StripeCommit, RunningParity] = LruCache(
+            stripe.count_cacheable(stripe.payload_bytes)
+        )
         self.damage_count = 0
         # Values in memory or from another node that did not match their digests.
         self.wrong_value_count = 0

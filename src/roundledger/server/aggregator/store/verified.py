@@ -8,11 +8,12 @@ is checked are refused, and bytes that change later fail the checksum when they 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 from roundledger.concurrency import compute_by_size
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import MerkleProof, verify_merkle_proof
 from roundledger.server.aggregator.store.records import (
@@ -23,7 +24,19 @@ from roundledger.server.aggregator.store.records import (
 )
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.training.aggregation import StripeSum
-from roundledger.training.sum_coding import decode_sum
+from roundledger.training.sum_coding import decode_sum, hash_encoded_sum
+
+# Checking this many bytes takes half a millisecond. The switch to a thread would cost as much, and
+# the bytes would leave the core's cache. See journal/aggregator-cpu-time.md.
+MAX_INLINE_UPDATE_BYTES = 3 * MEBIBYTE // 2
+
+ResultT = TypeVar("ResultT")
+
+
+async def run_update_check(stripe: Stripe, check: Callable[[], ResultT]) -> ResultT:
+    """Run `check`, which hashes payloads of `stripe`, on a thread unless those are short."""
+    is_short = stripe.payload_bytes <= MAX_INLINE_UPDATE_BYTES
+    return check() if is_short else await asyncio.to_thread(check)
 
 
 def verify_update(
@@ -49,14 +62,13 @@ async def select_verified_updates(
                 verified.append(verify_update(stripe, *update))
         return verified
 
-    # A thread would take the interpreter lock from the event loop after each short payload.
-    return await compute_by_size(stripe.payload_bytes, verify_updates)
+    return await run_update_check(stripe, verify_updates)
 
 
 async def verify_record(stripe: Stripe, header: SignedHeader, record: Buffer) -> StoredObject:
     label, payload = parse_record(record)
-    return await compute_by_size(
-        len(payload), lambda: verify_update(stripe, header, label.siblings, payload)
+    return await run_update_check(
+        stripe, lambda: verify_update(stripe, header, label.siblings, payload)
     )
 
 
@@ -72,9 +84,19 @@ async def verify_delta(round_number: int, digest: Digest, delta: Buffer) -> Stor
 
 def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
     stripe_sum = decode_sum(stripe.recipe, stripe.index, data, commit.update_count)
-    if stripe_sum.compute_digest() != commit.result.aggregate:
-        raise VerificationError(f"the sum of round {commit.round_number} has another digest")
+    _require_aggregate(commit, stripe_sum.compute_digest())
     return stripe_sum
+
+
+def check_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> None:
+    """Like `verify_sum`, without the memory of a sum."""
+    digest = hash_encoded_sum(stripe.recipe, stripe.index, data, commit.update_count)
+    _require_aggregate(commit, digest)
+
+
+def _require_aggregate(commit: StripeCommit, digest: Digest) -> None:
+    if digest != commit.result.aggregate:
+        raise VerificationError(f"the sum of round {commit.round_number} has another digest")
 
 
 async def sum_verified_updates(
