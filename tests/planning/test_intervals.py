@@ -18,10 +18,12 @@ def build_state(host_count, round_ms, seal_when_complete=False):
 @pytest.mark.parametrize(
     ("state", "expected_batching_ms", "expected_timeout_ms"),
     [
-        (build_state(600, 5_000), 25, 250),
+        (build_state(600, 5_000), 50, 250),
+        (build_state(600, 90_000), 900, 1_000),
+        (build_state(8, 90_000), 60, 250),
         (build_state(6_000, 5_000), 250, 500),
         (build_state(6_000, 1_000), 50, 500),
-        (build_state(60_000, 90_000), 500, 1_000),
+        (build_state(60_000, 90_000), 900, 1_000),
         (build_state(6_000, 5_000, seal_when_complete=True), 0, 500),
     ],
 )

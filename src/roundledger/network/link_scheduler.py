@@ -37,6 +37,7 @@ BURST_SECONDS = 0.005
 # Lower priorities keep one part in this many, so that their transfers never time out.
 RESERVED_SHARE_DIVISOR = 8
 MAX_DEBT_SECONDS = 1
+MAX_IDLE_DEBT_SECONDS = 0.025
 MIN_RUNNING_COUNT = 4
 # Shorter than a client's timeout. After half to all of it, a transfer is told when to return.
 MAX_QUEUE_WAIT_MS = 5_000
@@ -158,6 +159,8 @@ class LinkScheduler:
         self._interval = _Interval()
         # The oldest first.
         self._earlier_intervals = deque([_Interval()], maxlen=DISTURBED_INTERVAL_COUNT)
+        # While it is clear, an interval would change nothing, so `run` sets no timer.
+        self._is_active = asyncio.Event()
 
     @property
     def bytes_per_second(self) -> float:
@@ -172,10 +175,13 @@ class LinkScheduler:
 
     def charge_bytes(self, byte_count: int) -> None:
         self._debt_bytes += byte_count
+        if self._debt_bytes > self.bytes_per_second * MAX_IDLE_DEBT_SECONDS:
+            self._is_active.set()
 
     def expect_bytes(self, byte_count: int) -> None:
         """Note a peer's message, behind which the acknowledgements of clients will queue."""
         self._interval.incoming_bytes += byte_count
+        self._is_active.set()
 
     def count_waiting_transfers(self) -> int:
         return sum(queues.size for queues in self._queues.values())
@@ -200,8 +206,16 @@ class LinkScheduler:
 
     async def run(self) -> None:
         while True:
+            await self._is_active.wait()
             await asyncio.sleep(INTERVAL_SECONDS)
             self._finish_interval()
+            if not (
+                self._debt_bytes
+                or self.count_waiting_transfers()
+                or self._controller.was_recently_congested
+                or any(item.sent_bytes or item.incoming_bytes for item in self._earlier_intervals)
+            ):
+                self._is_active.clear()
 
     async def wait_for_admission(self, flow: Flow, priority: Priority) -> None:
         """Wait until one more transfer can get a useful rate, or raise `QueuedError`."""
@@ -273,6 +287,7 @@ class LinkScheduler:
     async def _wait_for_turn(self, flow: Flow, queue: _TurnQueue) -> None:
         granted = asyncio.get_running_loop().create_future()
         queue.add_waiter(flow, granted)
+        self._is_active.set()
         if self._timer is None:
             self._grant_turns()
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from roundledger.planning.intervals import compute_call_spacing_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import EntriesRead, EntriesReply
@@ -11,6 +12,7 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.polls import ParkedPolls
+from roundledger.server.replica.api.shared_calls import SharedCalls
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.state.applier import Applier
@@ -36,6 +38,10 @@ class FeedService:
         self._read_permits = asyncio.Semaphore(MAX_CONCURRENT_PUBLIC_READS)
         # By the awaited log index.
         self._polls: ParkedPolls[int] = ParkedPolls()
+        # An aggregator needs one for each stripe of an upload, and each is a round of heartbeats.
+        self._barriers: SharedCalls[None, None] = SharedCalls(
+            lambda _: applier.synchronize(), lambda: compute_call_spacing_ms(applier.state)
+        )
         applier.entry_listeners.append(lambda _: self._polls.wake_polls([self._state.log_index]))
 
     async def run(self) -> None:
@@ -104,7 +110,7 @@ class FeedService:
         return nodes.SnapshotReply(self._state.position, stored.encoded_state)
 
     async def get_commit_position(self, _: Empty) -> CheckedReply:
-        await self._applier.synchronize()
+        await self._barriers.join_call(None)
         self._applier.verify_head()
         return CheckedReply(self._state.position)
 

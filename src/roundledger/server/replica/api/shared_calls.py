@@ -1,4 +1,4 @@
-"""Lets any number of clients share one call of a gateway to its replica."""
+"""Lets any number of clients share one call."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable
@@ -19,8 +19,13 @@ MAX_SPACED_KEY_COUNT = 256
 class SharedCalls(Generic[KeyT, ValueT]):
     """Each caller gets the result of a call that starts after its own, so none is stale."""
 
-    def __init__(self, call: Callable[[KeyT], Awaitable[ValueT]]) -> None:
+    def __init__(
+        self,
+        call: Callable[[KeyT], Awaitable[ValueT]],
+        get_interval_ms: Callable[[], int] = lambda: CALL_INTERVAL_MS,
+    ) -> None:
         self._call = call
+        self._get_interval_ms = get_interval_ms
         self._unstarted_tasks: dict[KeyT, asyncio.Task[ValueT | ErrorReply]] = {}
         self._due_ms: LruCache[KeyT, int] = LruCache(MAX_SPACED_KEY_COUNT)
 
@@ -32,11 +37,11 @@ class SharedCalls(Generic[KeyT, ValueT]):
         return result
 
     async def _run_call(self, key: KeyT) -> ValueT | ErrorReply:
-        due_ms = self._due_ms.get(key)
+        due_ms, interval_ms = self._due_ms.get(key), self._get_interval_ms()
         if due_ms is not None and (delay_ms := due_ms - get_monotonic_ms()) > 0:
-            await asyncio.sleep(min(delay_ms, CALL_INTERVAL_MS) / 1000)
+            await asyncio.sleep(min(delay_ms, interval_ms) / 1000)
         del self._unstarted_tasks[key]
-        self._due_ms.put(key, get_monotonic_ms() + CALL_INTERVAL_MS)
+        self._due_ms.put(key, get_monotonic_ms() + interval_ms)
         try:
             return await self._call(key)
         except RequestError as error:

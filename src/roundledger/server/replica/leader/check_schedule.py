@@ -38,6 +38,7 @@ async def request_state_checks(
         return get_monotonic_ms() - checked_ms >= interval_ms * (1 if _is_mid_round(applier) else 2)
 
     while True:
+        await applier.changes.wait_until(lambda: log.is_leader, None)
         has_max_count = await applier.changes.wait_until(
             lambda: count_unchecked_entries() >= max_entry_count, POLL_INTERVAL_MS
         )

@@ -15,6 +15,7 @@ from roundledger.ledger.audits.round_secrets import compute_beacon_value
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.transition import Outcome
+from roundledger.planning.intervals import compute_call_spacing_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.reads import Blocker, NodeHealth
 from roundledger.protocol.beacon import BeaconChain
@@ -276,8 +277,11 @@ class Leader:
                 # The next term's planner starts from the log and from fresh reports.
                 self._log.yield_leadership()
             return
-        delay_seconds = planner.compute_delay_ms(now_ms) / 1000
-        timer = asyncio.get_running_loop().call_later(delay_seconds, self._has_input.set)
+        delay_ms = planner.compute_delay_ms(now_ms)
+        timer = asyncio.get_running_loop().call_later(delay_ms / 1000, self._has_input.set)
+        # Every report of every aggregator would otherwise cause a plan.
+        if spacing_ms := min(delay_ms, compute_call_spacing_ms(self._applier.state)):
+            await asyncio.sleep(spacing_ms / 1000)
         await self._has_input.wait()
         timer.cancel()
 
