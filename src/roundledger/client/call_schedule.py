@@ -5,7 +5,7 @@ under overload, that would discard queued work.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
@@ -115,6 +115,12 @@ class CallSchedule:
         # When a transfer or a repair of the object last advanced, or a node's queue will have.
         self._advance_ms = -math.inf
         self._not_found_errors: list[Exception] = []
+
+    def add_nodes(self, node_names: Iterable[str], now_ms: float) -> None:
+        """Also try those of `node_names` that are new."""
+        for name in node_names:
+            if name not in self._nodes:
+                self._nodes[name], self._idle_nodes[name] = _NodeRecord(), now_ms
 
     def find_next_attempt(self) -> tuple[str, float] | None:
         """Return a node and the time at which to call `start_attempt`, unless an event precedes."""

@@ -6,7 +6,7 @@ Every endpoint is idempotent, so a request may be in flight at several nodes at 
 import asyncio
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 from random import Random
@@ -116,13 +116,19 @@ class Session:
 
         An error of `refusal_types` is raised only once `refusal_count` replicas, or all, sent one.
         """
-        ordered_names = self._order_nodes(self.replica_names, self._replica_rotation)
-        names = [name for name in ordered_names if name not in excluded_names]
+
+        def list_names() -> list[str]:
+            ordered_names = self._order_nodes(self.replica_names, self._replica_rotation)
+            return [name for name in ordered_names if name not in excluded_names]
+
         policy = replace(
             get_retry_policy(endpoint), refusal_types=refusal_types, refusal_count=refusal_count
         )
-        schedule = self._create_schedule(names, endpoint, request, policy, hedge_ms, math.inf)
-        return await _Call(self, self.transport, schedule, endpoint, request, verify_reply).run()
+        schedule = self._create_schedule(
+            list_names(), endpoint, request, policy, hedge_ms, math.inf
+        )
+        call = _Call(self, self.transport, schedule, endpoint, request, verify_reply)
+        return await call.run(list_names)
 
     async def call(
         self,
@@ -146,7 +152,7 @@ class Session:
         names, policy = self._order_nodes(node_names, rotation), get_retry_policy(endpoint)
         schedule = self._create_schedule(names, endpoint, request, policy, hedge_ms, deadline_ms)
         call = _Call(self, transport or self.transport, schedule, endpoint, request, verify_reply)
-        return (await call.run())[1]
+        return (await call.run(node_names.__iter__))[1]
 
     def set_affinity(self, affinity: int) -> None:
         self._affinity = affinity
@@ -238,8 +244,12 @@ class _Call(Generic[RequestT, ReplyT]):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_ms = math.inf
 
-    async def run(self) -> tuple[str, ReplyT]:
-        """Return the name of the node that answered, and its reply."""
+    async def run(self, list_names: Callable[[], Iterable[str]]) -> tuple[str, ReplyT]:
+        """Return the name of the node that answered, and its reply.
+
+        `list_names` is called after each failure, because the owner can replace nodes meanwhile.
+        """
+        self._list_names = list_names
         try:
             self._start_due_attempts(get_monotonic_ms())
             return await self._outcome
@@ -329,6 +339,7 @@ class _Call(Generic[RequestT, ReplyT]):
             session.not_found_counts[self._endpoint.name] += 1
         elif reaction is Reaction.RAISE and isinstance(error, RequestError):
             session.observe_position(error.position)
+        self._schedule.add_nodes(self._list_names(), now_ms)
         try:
             self._schedule.record_failure(node_name, error, now_ms)
             if session.on_retry and reaction is not Reaction.SEARCH:
