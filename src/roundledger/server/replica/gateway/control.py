@@ -48,6 +48,8 @@ class LoadShare(Message, frozen=True):
     surplus_connection_count: Unsigned
     # As in `CertificateSetup`. A gateway that serves another one loads its files at once.
     leaf: bytes
+    # The owner can add and remove nodes.
+    node_urls: dict[str, str]
 
 
 class PageReply(Message, frozen=True):

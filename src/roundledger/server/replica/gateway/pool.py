@@ -224,7 +224,12 @@ class GatewayPool:
         surplus_count = child.connection_count - mean_count
         is_overloaded = child.takes_connections() and child.connection_count > max_count
         leaf = self._certificate.encode_leaf() if self._certificate else b""
-        return control.LoadShare(self._gateway_count, surplus_count if is_overloaded else 0, leaf)
+        return control.LoadShare(
+            self._gateway_count,
+            surplus_count if is_overloaded else 0,
+            leaf,
+            self._context.node_urls,
+        )
 
     async def _get_metrics(self, _: Empty) -> control.PageReply:
         await self._schedulers["GET"].wait_for_turn(caller_node_name.get())

@@ -94,7 +94,7 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
     server = HttpServer(gateway.service, setup.http_settings, run.run_id, find_key)
     server.add_page("/metrics", fetch_metrics)
     server.add_page(OPENAPI_PATH, build_openapi_page)
-    add_dashboard_routes(server, setup.node_urls)
+    add_dashboard_routes(server, node_urls := dict(setup.node_urls))
     certificate, watchers, reload_requested = None, [], asyncio.Event()
     if setup.certificate:
         certificate = _load_certificate(setup.certificate)
@@ -108,6 +108,8 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
     min_part_count = math.ceil(setup.http_settings.max_connections / descriptor_count)
 
     def apply_share(share: control.LoadShare) -> None:
+        node_urls.clear()
+        node_urls.update(share.node_urls)
         gateway.divide_limits(share.process_count)
         server.divide_limits(share.process_count)
         server.listener.share.divide_capacity(max(share.process_count, min_part_count))
