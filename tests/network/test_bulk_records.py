@@ -1,14 +1,17 @@
 """The records that carry large requests between nodes under TLS."""
 
+import asyncio
 import socket
+import time
 
 import pytest
 import uvloop
 
+from roundledger.network import peer_connection
 from roundledger.network.bulk_records import KEY_BYTES, MAX_RECORD_BYTES, RecordReader, RecordWriter
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
-from tests.network.support import OBJECTS, start_peer
+from tests.network.support import OBJECTS, start_peer, wait_until
 from tests.network.test_peer_bulk import HASH_BATCH, bind_hash_batch, build_batch, compute_reply
 
 KEY = bytes(range(KEY_BYTES))
@@ -80,3 +83,35 @@ def test_request_is_encrypted_on_the_socket_and_fails_if_changed(tmp_path, monke
 
     monkeypatch.setattr(socket.socket, "sendmsg", record_buffers)
     uvloop.run(scenario())
+
+
+def test_the_kernel_collects_a_record_until_it_outlasts_a_tick(tmp_path, monkeypatch):
+    thresholds, send_buffers = [], socket.socket.sendmsg
+    set_threshold = peer_connection.set_read_threshold
+
+    def record_threshold(connection, byte_count):
+        thresholds.append(byte_count)
+        set_threshold(connection, byte_count)
+
+    def send_part(connection, buffers):
+        """Withhold the rest of the first record until the receiver has lowered its threshold."""
+        while thresholds and thresholds[-1] and len(thresholds) < 3:
+            time.sleep(0.01)
+        is_first = not thresholds
+        sent_bytes = send_buffers(connection, [buffers[0][: 1000 if is_first else None]])
+        while not thresholds:
+            time.sleep(0.01)
+        return sent_bytes
+
+    async def scenario():
+        async with start_peer(tmp_path) as fixture:
+            bind_hash_batch(fixture.service)
+            batch = build_batch([MAX_RECORD_BYTES - 1000])
+            call = asyncio.create_task(fixture.call(HASH_BATCH, batch, timeout_ms=20_000))
+            await wait_until(fixture.server.is_receiving)
+            assert await call == compute_reply(batch)
+
+    monkeypatch.setattr(peer_connection, "set_read_threshold", record_threshold)
+    monkeypatch.setattr(socket.socket, "sendmsg", send_part)
+    uvloop.run(scenario())
+    assert thresholds[0] > MAX_RECORD_BYTES - 2000 and thresholds[-1] == 0

@@ -1,4 +1,4 @@
-"""AES-GCM records of up to 1 MiB, which carry a bulk connection's requests after TLS has keyed it.
+"""AES-GCM records of up to 1.5 MiB, which carry a bulk connection's requests once TLS has keyed it.
 
 Python's TLS moves 16 KiB per call, through three copies. See journal/bulk-records.md.
 
@@ -17,7 +17,8 @@ from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.errors import VerificationError
 
 KEY_BYTES = 32
-MAX_RECORD_BYTES = MEBIBYTE
+# One stripe of a large model's update fits.
+MAX_RECORD_BYTES = 3 * MEBIBYTE // 2
 # Below the limit of RFC 8446, section 5.5, for one key.
 MAX_BYTES_PER_KEY = 256 * 1024 * MEBIBYTE
 _SIZE_BYTES = 4

@@ -19,7 +19,7 @@ from roundledger.network.http_stream import allocate_buffer, receive_buffer
 from roundledger.network.link_scheduler import Flow, LinkScheduler
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
-from roundledger.network.sockets import limit_unsent_bytes
+from roundledger.network.sockets import limit_unsent_bytes, set_read_threshold
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.rpc import Priority
@@ -33,7 +33,10 @@ MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 # Longer than two retransmission timeouts.
 ARRIVAL_TIMEOUT_SECONDS = 1
-_PINGS_PER_SILENCE_TIMEOUT = 8
+_TICKS_PER_SILENCE_TIMEOUT = 8
+# Pings keep the gaps between frames within both limits. The peer's timeout may be shorter.
+_MAX_GAP_TICKS = 3
+_MAX_GAP_SECONDS = 1.5
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
 
@@ -90,8 +93,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self.close_reason: str | None = None
         self._handshake: Handshake | None = handshake
         self._settings = settings
-        self._tick_seconds = settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT
-        self._silent_tick_count = 0
+        self._tick_seconds = settings.silence_timeout_ms / 1000 / _TICKS_PER_SILENCE_TIMEOUT
+        self._silent_tick_count = self._idle_tick_count = 0
         self._is_write_scheduled = False
         self._is_writable = asyncio.Event()
         self._is_writable.set()
@@ -106,7 +109,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._fragment_bytes = FRAGMENT_BYTES
         self._has_large_output = False
         self._tick_statistics: TcpStatistics | None = None
-        self._has_partial_record = False
+        self._has_partial_record = self._is_record_slow = False
+        self._threshold_bytes = 0
         self._partial_header = b""
         self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
 
@@ -239,10 +243,20 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         """Take decrypted input from a `TlsStream`."""
         self._consume_input(0, data)
 
-    def record_arrival(self, *, has_partial_record: bool) -> None:
-        """Note progress that a `TlsStream` cannot decrypt yet."""
-        self._has_partial_record, self._silent_tick_count = has_partial_record, 0
+    def record_arrival(self, missing_bytes: int) -> None:
+        """Note progress that a `TlsStream` can decrypt only after `missing_bytes` more.
+
+        The kernel collects those, unless they outlast a tick, because progress must be visible.
+        """
+        self._has_partial_record, self._silent_tick_count = missing_bytes > 0, 0
         self._last_fragment_time = self.loop.time()
+        self._is_record_slow &= self._has_partial_record
+        self._set_threshold(0 if self._is_record_slow else missing_bytes)
+
+    def _set_threshold(self, byte_count: int) -> None:
+        if byte_count != self._threshold_bytes and not self._transport.is_closing():
+            self._threshold_bytes = byte_count
+            set_read_threshold(self._transport.get_extra_info("socket"), byte_count)
 
     def _consume_input(self, stored_bytes: int, rest: memoryview) -> None:
         """Count `stored_bytes` that are already in the current message, then parse `rest`."""
@@ -316,6 +330,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         if self.close_reason is None and not self._transport.is_closing():
             header = FRAME_HEADER.pack(sum(map(len, parts)), call_id, kind)
             self._transport.writelines((header, *filter(None, parts)))
+            self._idle_tick_count = 0
 
     def _continue_writing(self) -> None:
         self._is_write_scheduled = False
@@ -373,11 +388,15 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
     def _check_silence(self) -> None:
         # Counting ticks instead of time keeps a pause of this process from closing connections.
         self._silent_tick_count += 1
-        if self._silent_tick_count > _PINGS_PER_SILENCE_TIMEOUT:
+        if self._silent_tick_count > _TICKS_PER_SILENCE_TIMEOUT:
             self.close(f"no data for silence_timeout_ms={self._settings.silence_timeout_ms}")
             return
-        if self._handshake is None:
+        self._is_record_slow = self._has_partial_record
+        self._set_threshold(0)
+        max_gap_ticks = min(_MAX_GAP_TICKS, _MAX_GAP_SECONDS // self._tick_seconds)
+        if self._handshake is None and self._idle_tick_count + 1 >= max_gap_ticks:
             self._write_frame(0, FrameKind.PING, b"")
+        self._idle_tick_count += 1
         if self._has_large_output:
             self._observe_delivery()
         self._schedule_tick()

@@ -174,7 +174,7 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         except VerificationError as error:
             peer.close(f"peer rejected: {error}")
             return
-        peer.record_arrival(has_partial_record=records.count_missing_bytes() > 0)
+        peer.record_arrival(records.count_missing_bytes())
         if plaintext:
             peer.data_received(plaintext)
 
