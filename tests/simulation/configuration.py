@@ -60,6 +60,7 @@ REDUCED_LIMITS = {
     "server.aggregator.ledger_view:MAX_CACHED_FINAL_ROUNDS": 1,
     "server.aggregator.ingest.relay:MAX_QUEUE_COUNT": 3,
     "server.aggregator.store.states:SNAPSHOT_INTERVAL_ROUNDS": 2,
+    "server.aggregator.store.verified:MAX_INLINE_UPDATE_BYTES": 0,
     "server.aggregator.stripe:MAX_BATCH_COUNT": 2,
     "server.follower:MAX_LAG_ENTRIES": 6,
     "server.replica.api.feed:MAX_REPLY_BYTES": 1_000,

@@ -177,7 +177,7 @@ def _build_http_server(
         return serving.find_active_key(node.state, participant_index)
 
     server = HttpServer(node.service, settings, context.run.run_id, find_key, link)
-    stalls = StallMeter()
+    stalls = StallMeter(is_coarse=config.role is not NodeRole.REPLICA)
     add_gateway_metrics: Callable[[dict[str, float]], dict[str, float]] = dict
     metrics = MetricsPage(
         context.problems,

@@ -8,6 +8,7 @@ from typing import NoReturn
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust, get_client_context
+from roundledger.planning.intervals import scale_timeout_ms
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH, Health
 from roundledger.protocol.errors import ConfigurationError
@@ -55,15 +56,17 @@ class Prober:
         return [NodeRole.AGGREGATOR.format_name(index) for index in sorted(indexes)]
 
     async def _watch_peer(self, name: str) -> NoReturn:
+        # Each replica probes every node, so a large cluster is probed less often.
+        usual_ms = scale_timeout_ms(self._context.run.manifest, self._settings.peer_interval_ms)
         interval_ms: float = self._settings.peer_interval_ms
         while True:
             await asyncio.sleep(interval_ms / 1000)
             start_ms = get_monotonic_ms()
             result = await self._fetch_health(self._context.transport, name)
             self._context.observations.record_peer_probe(name, result, start_ms, get_monotonic_ms())
-            interval_ms = self._settings.peer_interval_ms
+            interval_ms = usual_ms
             if isinstance(result, str) or not result.is_ready:
-                interval_ms /= FAILED_PROBE_RATE_FACTOR
+                interval_ms = self._settings.peer_interval_ms / FAILED_PROBE_RATE_FACTOR
 
     async def _watch_urls(self) -> NoReturn:
         context, interval_seconds = self._context, self._settings.url_interval_ms / 1000
