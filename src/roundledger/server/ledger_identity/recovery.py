@@ -39,9 +39,11 @@ DISCARDABLE_COMMANDS = (
     entries.ActivateRevision,
     draws.UpdateAuditors,
     draws.DrawAudits,
+    draws.SetRepeatRate,
     draws.RequestRechecks,
     final_audits.RequestFinalAudits,
     probation.StartProbation,
+    probation.RequestTrial,
 )
 
 
