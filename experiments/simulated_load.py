@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import FakeCreated, TransportWrapper
+from roundledger.harness.loadtest.paced_referee import pace_referee
 from roundledger.harness.loadtest.plan import LoadPlan, ParticipantPlan
 from roundledger.harness.loadtest.scenario import FaultKind, read_scenario
 from roundledger.harness.loadtest.traffic import DropoutRunner, TrafficState, TrafficTransport
@@ -100,7 +101,7 @@ class SimulatedLoad:
         cluster.start_nodes()
         for name, node in cluster.nodes.items():
             if name.startswith("referee"):
-                node.engine.pace = lambda job: scenario.get_referee_compute_seconds()
+                pace_referee(node, scenario.get_referee_compute_seconds())
         async with TaskScope() as scope:
             for group, indexes in self.plan.list_groups():
                 scope.create_task(self._start_group(group, indexes))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, StaySilent
 from roundledger.harness.behaviors.base import FakeCreated
+from roundledger.harness.loadtest.paced_referee import pace_referee
 from roundledger.planning.incidents import find_incident_blocker
 from roundledger.protocol import entries
 from roundledger.protocol.evidence import Verdict
@@ -66,7 +67,7 @@ class Incident:
         cluster.start_nodes()
         self.referees = [node for name, node in cluster.nodes.items() if "referee" in name]
         for node in self.referees:
-            node.engine.pace = lambda job: self._check_seconds
+            pace_referee(node, self._check_seconds)
         for index in range(HONEST_COUNT + len(self.faulty_indexes)):
             is_faulty = index in self.faulty_indexes
             cluster.start_participant(index, is_auditor=True, behaviors=behaviors * is_faulty)

@@ -3,8 +3,12 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
+
 from roundledger.harness.behaviors import CorruptOperation, StaySilent
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.harness.loadtest.paced_referee import pace_referee
+from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.server.referee.cases import Case
@@ -87,3 +91,17 @@ def test_ledger_entry_ranks_each_waiting_slot_once():
         return evaluator.rank_slot.call_count
 
     assert Scenario().run(play_scenario) == len(slots)
+
+
+@pytest.mark.parametrize(("case_count", "expected_seconds"), [(4, 2), (12, 3)])
+def test_workers_share_only_a_long_queue_of_single_executions(case_count, expected_seconds):
+    async def play_scenario(cluster, _):
+        await cluster.wait_for_state(lambda state: state.head_round == 1)
+        task, referee = await fetch_task(cluster, 1, 0), cluster.nodes["referee-0"]
+        pace_referee(referee, 1)
+        case, start_time = Case(task.header, task.stripe_weights), cluster.loop.time()
+        checks = (referee._evaluator.check_struck_work(case) for _ in range(case_count))
+        assert set(await asyncio.gather(*checks)) == {get_claimed_result(task.header.body)}
+        return cluster.loop.time() - start_time
+
+    assert round(Scenario().run(play_scenario)) == expected_seconds

@@ -35,7 +35,7 @@ from roundledger.protocol.identifiers import (
 )
 
 
-def _list_contributions(state: LedgerState, header: Header) -> list[Contribution]:
+def list_header_records(state: LedgerState, header: Header) -> list[Contribution]:
     """Return the records of `header` in its non-final round, current, abandoned or struck."""
     round_ = state.rounds.get(header.slot.round_number)
     if round_ is None:
@@ -44,12 +44,12 @@ def _list_contributions(state: LedgerState, header: Header) -> list[Contribution
 
 
 def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dispute]:
-    return [*_list_contributions(state, header), *state.list_disputes(header)]
+    return [*list_header_records(state, header), *state.list_disputes(header)]
 
 
 def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[ParticipantIndex, ...]:
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
-    for contribution in _list_contributions(state, header):
+    for contribution in list_header_records(state, header):
         auditors.update(audit_hooks.list_liable_auditors(state, contribution))
     return tuple(sorted(auditors.union(list_presumed_passers(state, header))))
 
@@ -70,7 +70,7 @@ def _list_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...
 def _set_unconfirmed_challenges(
     state: LedgerState, header: Header, challenges: tuple[Challenge, ...]
 ) -> None:
-    for contribution in _list_contributions(state, header):
+    for contribution in list_header_records(state, header):
         contribution.unconfirmed_challenges = challenges
         audit_hooks.record_dispute_change(state, contribution)
 
@@ -78,7 +78,7 @@ def _set_unconfirmed_challenges(
 def _is_assigned(state: LedgerState, challenge: Challenge) -> bool:
     return any(
         audit_hooks.is_assigned(state, contribution, challenge.challenger_index)
-        for contribution in _list_contributions(state, challenge.header.body)
+        for contribution in list_header_records(state, challenge.header.body)
     )
 
 
@@ -173,7 +173,7 @@ def open_dispute(state: LedgerState, command: OpenDispute) -> None:
             last_held_round=state.last_opened_round,
         )
     )
-    for contribution in _list_contributions(state, header):
+    for contribution in list_header_records(state, header):
         audit_hooks.record_dispute_change(state, contribution)
 
 
@@ -235,10 +235,10 @@ def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[Fraud
         or len({challenge.result for challenge in _list_challenges(state, header)}) > 1
         or bool(_list_passing_auditors(state, header))
         # The round is final, or a rollback has dropped the record that a second audit needs.
-        or not _list_contributions(state, header)
+        or not list_header_records(state, header)
         # Nothing would hold its round for the check of the winner.
         or any(
-            item.finding is Finding.PRESUMED_FALSE for item in _list_contributions(state, header)
+            item.finding is Finding.PRESUMED_FALSE for item in list_header_records(state, header)
         )
         # No conviction would end its audit.
         or is_pardoned(state, header.executor_index, header)
@@ -257,7 +257,7 @@ def _list_false_passers(state: LedgerState, command: RecordVerdict) -> list[Part
     offences = _iterate_offences(state, command)
     indexes = [index for index, offence, _ in offences if offence is Offence.FALSE_PASS]
     header = command.verdict.header.body
-    for contribution in _list_contributions(state, header):
+    for contribution in list_header_records(state, header):
         indexes += contribution.audits.voided_indexes
     return indexes + [i for slot, i in state.audits.voided_final_passes if slot == header.slot]
 
@@ -283,7 +283,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     completes_audit = verdict.reexecution is not None and any(
         audit_hooks.has_pending_audit(state, contribution)
         or (contribution.strike_index and contribution.finding in (None, Finding.PRESUMED_FALSE))
-        for contribution in _list_contributions(state, header)
+        for contribution in list_header_records(state, header)
     )
     completes_audit |= verdict.reexecution is not None and (
         has_recheck(state, header)
@@ -308,7 +308,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         state.certificate_link = state.link
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
-    contributions, is_false = _list_contributions(state, header), _is_header_false(verdict)
+    contributions, is_false = list_header_records(state, header), _is_header_false(verdict)
     for contribution in contributions if verdict.reexecution else ():
         contribution.finding = Finding.FALSE if is_false else Finding.CORRECT
         if not is_false:

@@ -1,10 +1,13 @@
 """Runs an unchanged referee whose device is as slow as the scenario says."""
 
+import asyncio
 import sys
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 from roundledger.harness.loadtest.faulty_machine import install_conditions
+from roundledger.protocol.audits import SlotResult
 from roundledger.server import process
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
@@ -18,11 +21,25 @@ def write_compute_seconds(node_directory: Path, compute_seconds: float) -> None:
     (node_directory / COMPUTE_SECONDS_FILE).write_text(str(compute_seconds))
 
 
+def pace_referee(referee: Referee, compute_seconds: float) -> None:
+    """Make each execution take `compute_seconds`, in the referee and in its workers."""
+    execute_slot = referee.confirmer.execute_slot
+
+    async def execute_slowly(*arguments: Any) -> SlotResult:
+        end_time = (loop := asyncio.get_running_loop()).time() + compute_seconds
+        result = await execute_slot(*arguments)
+        await asyncio.sleep(end_time - loop.time())
+        return result
+
+    referee.engine.pace = lambda job: compute_seconds
+    patch.object(referee.confirmer, "execute_slot", execute_slowly).start()
+
+
 def _build_paced_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
     compute_seconds = float((Path(sys.argv[1]) / COMPUTE_SECONDS_FILE).read_text())
     node = build_node(directory, config, context)
     if isinstance(node, Referee):
-        node.engine.pace = lambda job: compute_seconds
+        pace_referee(node, compute_seconds)
     return node
 
 

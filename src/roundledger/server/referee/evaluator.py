@@ -42,6 +42,8 @@ from roundledger.training.weights import Weights
 
 # After a disagreement, a result needs at least this many confirmations and no further one.
 MIN_RETRIAL_CONFIRMATIONS = 3
+# Workers take checks from this many per worker on. Fewer end before a new process has started.
+MIN_SHARED_QUEUE_FACTOR = 3
 
 logger = logging.getLogger(__name__)
 
@@ -92,7 +94,11 @@ class Evaluator:
         self._confirmation_count = settings.plugin_confirmations if is_plugin else 1
         # One more than can run, so that a download overlaps the executions.
         self._max_loaded_count = settings.max_reexecutions + 1
+        # A plug-in gets a new process for every execution.
+        self.has_reusable_workers = not is_plugin
         self._ranks: dict[Slot, int] = {}
+        self._local_slots: list[Slot] = []
+        self._check_count = 0
         self._requested_slots: list[Slot] = []
         # The most urgent of them, or None after a change. Thousands of waiting jobs share one sort.
         self._admitted_slots: list[Slot] | None = None
@@ -145,6 +151,35 @@ class Evaluator:
         with self._enter_queue(slot):
             inputs = await self._load_inputs(slot, stripe_weights)
             return await self._execute_locally(slot, *inputs)
+
+    async def check_struck_work(self, case: Case) -> SlotResult:
+        """Like `execute_slot`, but an idle worker runs it while many such checks wait.
+
+        No job can suspend a worker, so this is only for work that holds finality.
+        """
+        slot, lane_count = case.slot, self._max_worker_count
+
+        def has_lane() -> bool:
+            rank = self.rank_slot(slot)
+            return sum(self.rank_slot(item) <= rank for item in self._local_slots) < lane_count
+
+        def has_worker() -> bool:
+            is_long = self._check_count >= MIN_SHARED_QUEUE_FACTOR * lane_count
+            return is_long and self.has_reusable_workers and len(self._worker_slots) < lane_count
+
+        self._check_count += 1
+        try:
+            with self._enter_queue(slot):
+                inputs = await self._load_inputs(slot, case.stripe_weights)
+                await self._queue_changes.wait_until(lambda: has_lane() or has_worker(), None)
+                if has_lane():
+                    execution = await self._execute_locally(slot, *inputs)
+                    return execution.compute_result(self._run.run_id, slot)
+                async with self._acquire_worker(slot):
+                    program = self.resources.program
+                    return await self._confirmer.execute_slot(program, slot, *inputs, 0)
+        finally:
+            self._check_count -= 1
 
     async def confirm_result(self, case: Case) -> list[SlotResult]:
         """Return the equal results of independent executions, or raise `NoResultError`."""
@@ -246,9 +281,14 @@ class Evaluator:
 
     async def _execute_locally(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
         self._runner.program = self.resources.program  # Fault injection replaces it.
-        with self.resources.discard_corrupt_inputs():
-            job = ComputeJob(Purpose.AUDIT, slot)
-            execution = await self._runner.execute_job(job, weights, dataset)
+        self._local_slots.append(slot)
+        try:
+            with self.resources.discard_corrupt_inputs():
+                job = ComputeJob(Purpose.AUDIT, slot)
+                execution = await self._runner.execute_job(job, weights, dataset)
+        finally:
+            self._local_slots.remove(slot)
+            self._queue_changes.notify()
         self.reexecution_count += 1
         return execution
 
@@ -282,7 +322,11 @@ class Evaluator:
             self._queue_changes.notify()
 
     def _select_urgent_slots(self, slots: list[Slot]) -> list[Slot]:
-        return sorted(slots, key=self.rank_slot)[: self._max_loaded_count]
+        """The slots for the workers must need no further weights."""
+        ordered, count = sorted(slots, key=self.rank_slot), self._max_loaded_count
+        bases = {slot.base_digest for slot in ordered[:count]}
+        further = ordered[count : count + self._max_worker_count]
+        return ordered[:count] + [slot for slot in further if slot.base_digest in bases]
 
     async def _load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]

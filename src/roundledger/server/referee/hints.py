@@ -7,6 +7,7 @@ execution, so a referee that loses its hints loses only that head start.
 from collections.abc import Callable
 
 from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.disputes import list_header_records
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import Hint, HintRequest
 from roundledger.protocol.contributions import hash_header
@@ -49,9 +50,7 @@ class Hints:
         """Return the hinted headers that still await a verdict, and suspend false senders."""
         state = self._follower.state
         for index, case in list(self._cases.items()):
-            round_ = state.rounds.get(case.slot.round_number)
-            records = round_.list_records(case.slot.host_index) if round_ else []
-            findings = {item.finding for item in records if item.header == case.header.body}
+            findings = {item.finding for item in list_header_records(state, case.header.body)}
             if Finding.CORRECT in findings:
                 self._suspended_indexes.add(index)
             if findings != {None}:

@@ -13,7 +13,7 @@ from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.audits.hooks import has_pending_audit
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
-from roundledger.ledger.disputes import list_convictions, needs_reexecution
+from roundledger.ledger.disputes import list_convictions, list_header_records, needs_reexecution
 from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
 from roundledger.protocol.amendments import select_training
@@ -236,19 +236,23 @@ class Judge:
         ):
             # The executor's own execution confirms a result that convicts nobody.
             with suppress(ExecutionFailedError):  # The trials below tell whose fault it is.
-                execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
-                result = execution.compute_result(self._run.run_id, case.slot)
+                result = await self._execute_once(case)
                 verdict = Verdict(case.header, (), result)
                 if result == claimed_result and not self._count_convictions(verdict):
                     return [result, claimed_result]
         return await self._evaluator.confirm_result(case)
 
+    async def _execute_once(self, case: Case) -> SlotResult:
+        records = list_header_records(self._follower.state, case.header.body)
+        if any(item.strike_index and item.finding is None for item in records):
+            return await self._evaluator.check_struck_work(case)
+        execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
+        return execution.compute_result(self._run.run_id, case.slot)
+
     def _is_suspect(self, header: Header) -> bool:
         """Work that an auditor has passed is probably correct, so one execution settles it."""
         state = self._follower.state
-        round_ = state.rounds.get(header.slot.round_number)
-        records = round_.list_records(header.slot.host_index) if round_ else []
-        has_pass = any(item.is_reexecuted for item in records if item.header == header)
+        has_pass = any(item.is_reexecuted for item in list_header_records(state, header))
         index = header.executor_index
         return (index in state.convictions or state.audits.is_on_probation(index)) and not has_pass
 

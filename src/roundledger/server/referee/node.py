@@ -75,7 +75,7 @@ class Referee:
         self._preceding_names = list(map(NodeRole.REFEREE.format_name, range(context.node_index)))
         self._standby_step_ms = settings.standby_delay_ms
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
-        self._confirmer = confirmer
+        self.confirmer = confirmer
         device_count = len(settings.list_own_devices())
         lanes_per_device = max(1, settings.max_reexecutions // device_count)
         self._lane_count = device_count * lanes_per_device
@@ -126,7 +126,7 @@ class Referee:
             group.create_task(self._suspect_cases.load_cases())
             await self._pass_self_test()
             group.create_task(self._reports.run())
-            group.create_task(self._confirmer.run())
+            group.create_task(self.confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
             await self._schedule_jobs(group)
@@ -188,7 +188,7 @@ class Referee:
                 *list_cases(self.state, suspected, self._hints.list_cases(), self._get_share()),
             ]
             self._evaluator.order_cases(self._reports.append_case(cases))
-            self._confirmer.round_ms = self.state.policy.round_ms
+            self.confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
             jobs = self._list_jobs([case for case in cases if case not in suspected])
@@ -224,6 +224,7 @@ class Referee:
     def _plan_presumption(self) -> PresumeFakes | None:
         execution_ms = 1000 * self.engine.estimate_speed().contribution_seconds
         lane_count = self._lane_count * self._get_share().referee_count
+        lane_count *= 1 + self._evaluator.has_reusable_workers
         unchecked = list_unchecked_work(self.state)
         selected = select_presumed_work(self.state, unchecked, execution_ms, lane_count)
         contribution_ids = tuple(item.contribution_id for item in selected)
