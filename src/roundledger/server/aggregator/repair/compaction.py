@@ -12,11 +12,12 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.parities import iterate_parities, xor_payloads
+from roundledger.server.aggregator.repair.parities import iterate_parities
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import build_trailer
 from roundledger.server.aggregator.store.records import Extent
+from roundledger.server.aggregator.store.running_parity import xor_payloads
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit, split_buffer

@@ -181,6 +181,9 @@ class OpenRoundRepairer:
         ledger = self._store.ledger
         if round_.phase is Phase.ABANDONED or self._store.holds_updates(round_):
             return
+        holds = partial(self._store.rounds.holds, round_.round_number)
+        if all(map(holds, round_.list_update_digests())):  # Far cheaper than a view of each row.
+            return
         accepted = (
             item.signed_header
             for item in round_.iterate_contributions()

@@ -5,11 +5,9 @@ the round's other updates give its bytes. See journal/archived-round-parities.md
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator
 from contextlib import suppress
 from functools import partial
-
-import numpy as np
 
 from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.protocol.identifiers import RoundNumber
@@ -28,17 +26,12 @@ from roundledger.server.aggregator.store.final_index import (
     FinalIndex,
     Location,
 )
+from roundledger.server.aggregator.store.running_parity import xor_payloads
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.storage.disk import StorageError
-
-
-def xor_payloads(parity: bytearray, payloads: Iterable[Buffer]) -> None:
-    values = np.frombuffer(parity, np.uint8)
-    for payload in payloads:
-        values ^= np.frombuffer(payload, np.uint8)
 
 
 async def store_parity(store: StripeStore, peers: PeerGroup, index: FinalIndex) -> None:
@@ -58,9 +51,12 @@ async def store_parity(store: StripeStore, peers: PeerGroup, index: FinalIndex) 
 
 
 async def build_parity(store: StripeStore, commit: StripeCommit) -> None:
-    parity = bytearray(store.stripe.payload_bytes)
-    async for _, payloads in store.iterate_payloads(commit):
-        await asyncio.to_thread(xor_payloads, parity, payloads)
+    running = store.parities.get(commit)
+    store.parities.discard(commit)
+    if not (running and (parity := running.find_data())):
+        parity = bytearray(store.stripe.payload_bytes)
+        async for _, payloads in store.iterate_payloads(commit):
+            await asyncio.to_thread(xor_payloads, parity, payloads)
     with suppress(StorageError):  # The disk may need the deletion, and the scrubber tries again.
         await store.history.write_parity(commit.round_number, parity)
 

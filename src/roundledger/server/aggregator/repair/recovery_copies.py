@@ -24,7 +24,7 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
-from roundledger.server.aggregator.repair.scrubber import MEAN_DOWNLOAD_BYTES
+from roundledger.server.aggregator.repair.scrubber import MEAN_DOWNLOAD_BYTES, compute_pause_ms
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import encode_checked
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
@@ -228,6 +228,7 @@ class StateCopier:
             self._stripe.held_stripe_count * self._stripe.state_bytes // ARCHIVE_BLOCK_BYTES
         )
         scrub_ms = 1000 * request_count // settings.archive_scrub_requests_per_second
+        pause_ms = int(compute_pause_ms(settings, scrub_ms))
         while True:
             await asyncio.sleep(POLL_INTERVAL_MS / 1000)
             round_number = self._states.get_final_snapshot_round()
@@ -241,7 +242,7 @@ class StateCopier:
                     await wait_for_durability(settings.archive_durability_ms)
                     await asyncio.sleep(POLL_INTERVAL_MS / 1000)
                 checked_window = window
-                next_check_ms = get_monotonic_ms() + scrub_ms + settings.scrub_interval_ms
+                next_check_ms = get_monotonic_ms() + scrub_ms + pause_ms
 
     async def _copy_state(self, window: int) -> bool:
         """Return whether a state was written. Once one is there, delete the outdated ones."""
