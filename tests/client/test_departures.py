@@ -28,7 +28,7 @@ def build_duties(**fields):
     defaults = {"is_convicted": False, "is_run_complete": True, "disputes": (), "round_ms": None}
     defaults |= {"assignment": None, "audits": (), "exclusions": (), "final_round": 0}
     defaults |= {"host_count": 1, "exclusions_digest": None, "move_timeout_ms": None}
-    return Mock(**(defaults | fields))
+    return Mock(levels=None, **(defaults | fields))
 
 
 class ScriptedParticipant:

@@ -95,9 +95,11 @@ def test_the_slot_gets_the_first_device_and_audits_the_others(monkeypatch):
             engine.pace = lambda job: 10
             if index:
                 executor.add_device(index, engine)
-        audits = [executor.reexecute_header(Mock(), None, None) for _ in range(2)]
+        audits = [executor.reexecute_header(Mock(), None, Mock(training=())) for _ in range(2)]
         start_time = asyncio.get_running_loop().time()
-        devices = await asyncio.gather(*audits, executor.execute_slot("own", None, None))
+        devices = await asyncio.gather(
+            *audits, executor.execute_slot("own", None, Mock(training=()))
+        )
         return devices, asyncio.get_running_loop().time() - start_time
 
     monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)

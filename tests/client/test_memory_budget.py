@@ -77,11 +77,13 @@ def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
         executor = ProgramRunner(None, engine).limit_memory(
             MemoryBudget(suspended_count=suspended_count)
         )
-        audit = asyncio.create_task(executor.reexecute_header(Mock(slot="audit"), None, None))
+        audit = asyncio.create_task(
+            executor.reexecute_header(Mock(slot="audit"), None, Mock(training=()))
+        )
         for slot in ("first", "second"):
             for _ in range(6):
                 await asyncio.sleep(0)
-            assert await executor.execute_slot(slot, None, None) == slot
+            assert await executor.execute_slot(slot, None, Mock(training=())) == slot
         assert await audit == "audit"
 
     monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
@@ -100,9 +102,13 @@ def test_an_audit_without_memory_for_a_suspension_finishes_between_slots(monkeyp
         engine, slots = ComputeEngine(thread_count=0), []
         engine.pace = lambda job: 6
         executor = ProgramRunner(None, engine).limit_memory(MemoryBudget(suspended_count=0))
-        audit = asyncio.create_task(executor.reexecute_header(Mock(slot="audit"), None, None))
+        audit = asyncio.create_task(
+            executor.reexecute_header(Mock(slot="audit"), None, Mock(training=()))
+        )
         while not audit.done() and len(slots) < 10:
-            slots.append(asyncio.create_task(executor.execute_slot(len(slots), None, None)))
+            slots.append(
+                asyncio.create_task(executor.execute_slot(len(slots), None, Mock(training=())))
+            )
             await asyncio.sleep(10)
         assert await asyncio.gather(*slots) == list(range(len(slots)))
         return len(slots)
