@@ -143,7 +143,8 @@ class WholeDataset(Dataset):
         return DatasetChunk(self.get_chunk_data(chunk_index), self._tree.build_proof(chunk_index))
 
     def get_chunk_data(self, chunk_index: int) -> bytes:
-        if not 0 <= chunk_index < (chunk_count := count_chunks(self.spec)):
+        chunk_count = count_chunks(self.spec)
+        if not 0 <= chunk_index < chunk_count:
             raise VerificationError(f"chunk_index={chunk_index} is not below {chunk_count}")
         self._check_not_removed(chunk_index)
         offset = chunk_index * self.spec.chunk_bytes
