@@ -38,5 +38,21 @@ With the CPU's functions, the last variant gave the earlier digests for two step
   would let an untested variant sign.
 - **Disputes** run the four elementwise operations on whole vectors segment by segment, and create constants on the CPU.
 
-**Missed.** An 8 GB card's host needs 26.0 GiB of main memory against a target of 22: 14.6 are pinned, and an audit holds a second version of the weights. A dispute
-still needs 38.7 GiB of main memory, so most hosts leave it to the referee. The 8% for the allocator and the 2 GiB for CUDA's libraries are guesses.
+## Two passes instead of a stored gradient
+
+With the gradients in main memory (commit a026b91f), an 8 GB card's host needed 26.0 GiB against a target of 22: 14.6 pinned, 9.2 for two versions of the weights, and 2.2 for the process.
+
+| Option | Main memory | Outcome |
+|---|---|---|
+| One version of the weights | 21.4 | The host's slot, audits and disputes would have to exclude each other, in three modules, and each switch costs passes over 4.6 GiB |
+| The second version in a mapped file | 21.4 | 4.6 GiB of writes per round, or 4.7 TB a day at 90 s, on a volunteer's SSD |
+| A first backward pass for the norm, and Adam during a second | 22.4 | The tied head's gradient must wait for the embedding's. The moments' hash also needs increasing order |
+| **The second pass in parameter order** | 21.9 | Chosen. The first pass saves each layer's output gradient (0.5 GiB), so the layers are independent. The head's rows are computed with the embedding's, slice by slice |
+
+The table at the top rejected "Adam during the backward pass" too early: the clip factor needs every gradient's norm, but not the gradients.
+
+It takes about 1.7 times the matrix products, and 23 GB over PCIe instead of 34. By the data sheets, that is a gain on PCIe 4.0 x8 and about even on x16; nothing was timed on a GPU.
+The first version had 6.41 GiB of live tensors on the device, which missed 7 GiB with the allocator's share: the hashers' leaves existed while the logits were computed again. Keeping the logits' gradient from the
+first pass, and summing the embedding's gradient in slices of 512 columns, gave 6.24 (5.42 at 1,024 tokens, 9.53 at 16,384).
+
+The 8% for the allocator and the 2 GiB for CUDA's libraries are guesses.

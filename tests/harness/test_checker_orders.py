@@ -13,6 +13,7 @@ from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol import entries, orders
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.api import ownership, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -22,12 +23,15 @@ from roundledger.protocol.manifest import MILLION, AuditPolicy
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS
+from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
 from roundledger.verify.export_directory import open_export
 from tests.client.scenarios import build_decoder_recipe
 from tests.harness.doctored_history import DoctoredHistory, replace_path, require_violations
 from tests.harness.simulated_history import ROUNDS, RecordedCluster, record_cluster
+from tests.simulation.added_data import build_added_dataset, build_addition, store_dataset
 from tests.simulation.owner_orders import build_exclusion, build_removal
+from tests.support.runs import TEST_TEXT
 
 FAKE_ROUND, ROLLBACK_ROUND = 2, 12
 WRONG_DIGEST = bytes(32)
@@ -54,10 +58,12 @@ async def run_owner(cluster, reader):
     await cluster.wait_for_state(lambda state: state.head_round)
     await submit_order(1, orders.Probation(0, 2))
     await submit_order(2, orders.Withdraw(1, None, "test", None, None))
+    await store_dataset(cluster, 1)
     await session.call_replica(reads.GET_RUN, Read())
     await session.call_replica(ownership.LIST_ORDERS, ownership.OrdersRead())
     await cluster.wait_for_state(lambda state: state.final_round > FAKE_ROUND + 2)
-    for number, chunk_index in enumerate(range(4), 3):
+    await submit_order(3, build_addition(1, 500_000))
+    for number, chunk_index in enumerate((0, 1, 2, DATASET_STRIDE_CHUNKS + 3), 4):
         await submit_order(number, build_exclusion(keyed_run, chunk_index))
     exclusions = (await reader.fetch_takedowns()).exclusions
     await cluster.wait_for_state(lambda state: state.final_round >= exclusions[-1].first_round)
@@ -65,7 +71,8 @@ async def run_owner(cluster, reader):
     slots = []
     for reply in [await reader.fetch_round(number) for number in numbers]:
         slots += [item.body.slot for item in (*reply.headers, *(i.header for i in reply.struck))]
-    await submit_order(7, build_removal(keyed_run, exclusions, slots))
+    training = (await reader.fetch_takedowns()).training
+    await submit_order(8, build_removal(keyed_run, exclusions, slots, training))
     await reader.fetch_takedowns()
 
 
@@ -92,10 +99,11 @@ def test_rounds_after_a_pruned_fake_are_reexecuted(source):
         item.slot.round_number for item in files.read_summary(source).fake_headers
     }
 
-    def execute_wrongly(run, host_index, execute_slot=SequentialRun.execute_slot):
+    def execute_wrongly(run, *arguments, execute_slot=SequentialRun.execute_slot):
         if run.round_count >= FAKE_ROUND:
-            run.program = corrupt_operation(run.program, 0, 0)
-        return execute_slot(run, host_index)
+            training = run.amendments.select_round(run.round_count + 1).training
+            run.program = corrupt_operation(run.program.amend_training(training), 0, 0)
+        return execute_slot(run, *arguments)
 
     with patch.object(SequentialRun, "execute_slot", execute_wrongly):
         assert [item.check for item in check_history(source)] == [Check.CLEAN_LINEAGE]
@@ -130,9 +138,11 @@ def challenge_removed_slot(history):
     history.entries.append(encode(entries.Entry(0, entries.OpenDispute(challenge, None))))
 
 
-def serve_removed_chunk(history):
+def serve_removed_chunk(history, dataset, chunk_index):
     upload, chunk = history.find_call("upload_stripe"), history.find_call("get_dataset_chunk")
-    request = encode(replace(chunk.decode_request(), chunk_index=0))
+    request = encode(
+        replace(chunk.decode_request(), digest=dataset.spec.root, chunk_index=chunk_index)
+    )
     times = dict.fromkeys(("start_seconds", "end_seconds"), upload.end_seconds + 1)
     history.calls.append(replace(chunk, node_name=upload.node_name, request=request, **times))
 
@@ -152,10 +162,12 @@ CASES = {
         ("exclusions_digest is None", add_reply, "poll_duties", "exclusions_digest", None),
         ("exclusions is []", add_reply, "get_takedowns", "exclusions", ()),
         ("removed is", add_reply, "get_takedowns", "removed", NO_REMOVED_CHUNKS),
-        ("order 7 is void", remove_data_early),
-        ("order 7 is void", edit_order, orders.ExcludeData, lambda _: orders.Resume()),
+        ("order 8 is void", remove_data_early),
+        ("order 8 is void", edit_order, orders.ExcludeData, lambda _: orders.Resume()),
         ("its slot read removed data", challenge_removed_slot),
-        ("served chunk_index=0", serve_removed_chunk),
+        ("served chunk_index=0", serve_removed_chunk, WholeDataset(TEST_TEXT), 0),
+        ("served chunk_index=4294967299", serve_removed_chunk, build_added_dataset(1), 3),
+        ("training is []", add_reply, "get_takedowns", "training", ()),
         ("withdrawals is []", add_reply, "get_incidents", "withdrawals", ()),
         ("has 0 withdrawals", add_reply, "get_certificate", "certificate.finalization.orders", ()),
         ("probation_count is 9", add_reply, "get_participant", "probation_count", 9),

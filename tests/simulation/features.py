@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from roundledger.protocol.manifest import MILLION
+from tests.simulation.added_data import add_data
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
 from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
@@ -98,16 +99,16 @@ FEATURES = {
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
     "owner_orders": Feature(
         1,
-        (take_data_down, withdraw_rounds, redeem_invite, order_probation, amend_training),
+        (take_data_down, withdraw_rounds, redeem_invite, order_probation, amend_training, add_data),
         _read_data,
     ),
     "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
     "restores": Feature(
-        1, (take_backup, amend_training), continue_run=move_run, finish_run=restore_backup
+        1, (take_backup, amend_training, add_data), continue_run=move_run, finish_run=restore_backup
     ),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
-    "incident": Feature(1, (amend_training,), add_incident),
+    "incident": Feature(1, (amend_training, add_data), add_incident),
 }
 
 

@@ -27,6 +27,7 @@ from roundledger.protocol.takedowns import (
 from roundledger.training.dataset import count_chunks, hash_chunk
 from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
+from tests.simulation.added_data import draw_chunk_index, join_datasets
 
 
 def build_exclusion(keyed_run, chunk_index):
@@ -37,11 +38,11 @@ def build_exclusion(keyed_run, chunk_index):
 def build_removal(keyed_run, exclusions, slots, training=()):
     """`slots` are those that any round has accepted."""
     recipe, ranges = keyed_run.run.manifest.recipe, merge_exclusions(exclusions)
-    program, size, readers = load_program(recipe), recipe.dataset.chunk_bytes, {}
+    program, dataset, readers = load_program(recipe), join_datasets(keyed_run.text), {}
     for slot in slots:
         if reads_chunks(program, slot, Amendments(exclusions, training), ranges):
             readers.setdefault(slot.round_number, set()).add(slot.host_index)
-    digests = (hash_chunk(keyed_run.text[i * size :][:size]) for i in list_range_indexes(ranges))
+    digests = (hash_chunk(dataset.get_chunk(i).data) for i in list_range_indexes(ranges))
     return RemoveData(
         RemovedChunks(ranges, tuple(digests)),
         tuple(RoundReaders(number, tuple(sorted(readers[number]))) for number in sorted(readers)),
@@ -61,7 +62,8 @@ async def take_data_down(injector):
             build_removal(keyed_run, state.exclusions, slots, state.training_amendments),
         )
     else:
-        name, action = "exclusion", build_exclusion(keyed_run, injector.random.randrange(4))
+        chunk_index = draw_chunk_index(state, injector.random)
+        name, action = "exclusion", build_exclusion(keyed_run, chunk_index)
     # The referee may still need the data, or another exclusion may have overtaken the order.
     with suppress(InvalidRequestError):
         await simulation.submit_order(action)

@@ -16,6 +16,7 @@ from roundledger.cli.orders import (
     YesOption,
     confirm_action,
     issue_order,
+    prepare_signing,
     print_notes,
     query_cluster,
     report_other_runs,
@@ -41,11 +42,49 @@ _DocumentsOption = Annotated[
 ]
 _BytesOption = Annotated[
     list[str] | None,
-    typer.Option("--bytes", help="The first and last byte in the dataset, such as 4096-6143."),
+    typer.Option(
+        "--bytes", help="The first and last byte, such as 4096-6143, or 2:0-99 in added dataset 2."
+    ),
 ]
 _TextFieldOption = Annotated[
     str | None, typer.Option(help="The JSON key or Parquet column. Default: that of run.toml.")
 ]
+
+
+@app.command("add")
+def add_data(
+    directory: RunDirectoryArgument,
+    data: Annotated[
+        list[str], typer.Option(help="A text file; for a Llama, as for `init`. Repeatable.")
+    ],
+    weight: Annotated[float, typer.Option(help="Its share of the samples, above 0 and up to 1.")],
+    text_field: _TextFieldOption = None,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Mix another dataset into the rounds that have not opened. This cannot be undone."""
+    from roundledger.owner.added_data import DatasetAddition
+    from roundledger.owner.signing import Owner
+    from roundledger.protocol.added_data import MAX_WEIGHT_PPM
+
+    if not 1 / MAX_WEIGHT_PPM <= weight <= 1:
+        raise ConfigurationError(f"--weight {weight} is not between {1 / MAX_WEIGHT_PPM:f} and 1")
+    owner, field_name = Owner(directory), text_field or _read_text_field(directory)
+    addition, weight_ppm = DatasetAddition(owner, print_notes), round(weight * MAX_WEIGHT_PPM)
+    prepare_signing(owner, None)
+    print_notes("Once a run has added data, it refuses volunteers of releases before 0.4.0.")
+    confirm_action(f"Publish these files, and take {weight:.2%} of the samples", is_confirmed)
+    dataset = query_cluster(
+        owner.directory, lambda session: addition.write_dataset(session, data, field_name)
+    )
+    action = query_cluster(
+        owner.directory, lambda session: addition.store_dataset(session, dataset, weight_ppm)
+    )
+    if action and action.change.dataset:
+        issue_order(directory, action, None, as_json)
+        print_notes(f"Dataset {action.change.dataset.index} has {dataset.spec.byte_count:,} bytes.")
+    else:
+        print_report({"orders": []}, "The run has this dataset already.", as_json=as_json)
 
 
 @app.command("rounds")
@@ -104,7 +143,7 @@ def exclude_data(
     action = build_exclusion(owner.run.manifest.recipe, ranges)
     print_notes("Once a run has an exclusion, it refuses volunteers of releases before 0.3.0.")
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
-    named_ranges = list(map(_parse_byte_range, byte_ranges or []))
+    named_ranges = _parse_byte_ranges(directory, byte_ranges or [])
 
     async def hash_ranges(planner: TakedownPlanner) -> list[Fingerprint]:
         await planner.fingerprint_ranges(named_ranges, is_offline=output is not None)
@@ -217,11 +256,18 @@ def _has_archive(nodes_path: Path) -> bool:
     return False
 
 
-def _parse_byte_range(text: str) -> range:
-    match = re.fullmatch(r"([0-9]{1,15})-([0-9]{1,15})", text.strip())
-    if not match or not (byte_range := range(int(match[1]), int(match[2]) + 1)):
-        raise ConfigurationError(f"--bytes {text!r:.40} is not a range like 4096-6143")
-    return byte_range
+def _parse_byte_ranges(directory: Path, texts: list[str]) -> list[range]:
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.protocol.added_data import get_byte_offsets
+
+    spec, byte_ranges = RunDirectory(directory).read_run().manifest.recipe.dataset, []
+    for text in texts:
+        match = re.fullmatch(r"(?:([0-9]{1,3}):)?([0-9]{1,15})-([0-9]{1,15})", text.strip())
+        if not match or int(match[2]) > int(match[3]):
+            raise ConfigurationError(f"--bytes {text!r:.40} is not a range like 4096-6143")
+        start = get_byte_offsets(int(match[1] or 0), spec).start
+        byte_ranges.append(range(start + int(match[2]), start + int(match[3]) + 1))
+    return byte_ranges
 
 
 def _read_text_field(path: Path) -> str:
@@ -244,7 +290,7 @@ def _locate_chunks(
 ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
     if not (documents or range_texts):
         raise ConfigurationError("name the data with --document or --bytes")
-    byte_ranges = list(map(_parse_byte_range, range_texts))
+    byte_ranges = _parse_byte_ranges(directory, range_texts)
     field_name = text_field or (_read_text_field(directory) if documents else "")
 
     async def locate_data(

@@ -5,10 +5,10 @@ import copy
 from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.digests import hash_object
-from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import Execution
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
+from tests.simulation.added_data import join_datasets
 from tests.simulation.checkers import require_condition
 
 
@@ -16,7 +16,7 @@ class Oracle:
     def __init__(self, keyed_run):
         self._run = keyed_run.run
         # The current lineage, by round number.
-        self.lineage = [SequentialRun(self._run.manifest.recipe, WholeDataset(keyed_run.text))]
+        self.lineage = [SequentialRun(self._run.manifest.recipe, join_datasets(keyed_run.text))]
         # By the number of the following round and the weights digest.
         self._bases = {(1, self.lineage[0].weights.digest): self.lineage[0]}
         self._results = {}

@@ -15,11 +15,14 @@ from roundledger.harness.checker.violations import (
     require_fields,
 )
 from roundledger.harness.loadtest.history import Call
+from roundledger.protocol.added_data import get_chunk_indexes
+from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.api import attestations, ownership, reads
 from roundledger.protocol.api.levels import SlotLevelRead, SlotLevelReply
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, DatasetRead
 from roundledger.protocol.certificates import Certificate
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.takedowns import contains_chunk
 
 
@@ -28,8 +31,8 @@ class OrderEffectChecker:
         self._timeline = timeline
         # By aggregator name and log index: the earliest end of a call that it answered there.
         self._answer_seconds: defaultdict[str, dict[int, float]] = defaultdict(dict)
-        # By (aggregator name, chunk index): the latest start of a call that obtained the chunk.
-        self._chunk_seconds: dict[tuple[str, int], float] = {}
+        # By (aggregator name, root, leaf index): the latest start of a call that obtained it.
+        self._chunk_seconds: dict[tuple[str, Digest, int], float] = {}
 
     def check_reply(self, call: Call, request: object, reply: object, log_index: int) -> None:
         timeline, state = self._timeline, self._timeline.states[log_index]
@@ -72,7 +75,7 @@ class OrderEffectChecker:
             times[log_index] = min(call.end_seconds, times.get(log_index, math.inf))
 
     def observe_chunk(self, call: Call, request: DatasetRead) -> None:
-        key = call.node_name, request.chunk_index
+        key = call.node_name, request.digest, request.chunk_index
         self._chunk_seconds[key] = max(call.start_seconds, self._chunk_seconds.get(key, -math.inf))
 
     def check_accepted_headers(self, log: ViolationLog) -> None:
@@ -91,7 +94,10 @@ class OrderEffectChecker:
     def check_served_chunks(self, log: ViolationLog) -> None:
         """A chunk has no log index, so the same node's answers to uploads tell what it knew."""
         states = self._timeline.states
-        for (name, index), start_seconds in self._chunk_seconds.items():
+        added = enumerate(list_added_specs(states[-1].terms.training), 1)
+        starts = {spec.root: get_chunk_indexes(index, spec).start for index, spec in added}
+        for (name, root, leaf_index), start_seconds in self._chunk_seconds.items():
+            index = starts.get(root, 0) + leaf_index
             if contains_chunk(states[-1].terms.removed_chunks.ranges, index) and any(
                 contains_chunk(states[log_index].terms.removed_chunks.ranges, index)
                 for log_index, end_seconds in self._answer_seconds[name].items()

@@ -8,7 +8,13 @@ from msgspec import structs
 
 from roundledger.harness.checker.nodes import NodeTerms, build_initial_nodes, change_nodes
 from roundledger.protocol import orders
-from roundledger.protocol.amendments import UPPER_LEVEL, Amendments, Training, TrainingAmendment
+from roundledger.protocol.amendments import (
+    UPPER_LEVEL,
+    Amendments,
+    Training,
+    TrainingAmendment,
+    TrainingChange,
+)
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -164,7 +170,7 @@ def apply_order(
         case orders.ExcludeData(ranges, training_chunk_count) if ranges:
             exclusion = Exclusion(last_opened_round + 1, ranges, training_chunk_count)
             return replace(terms, exclusions=(*terms.exclusions, exclusion))
-        case orders.AmendTraining(change) if change.local_steps:
+        case orders.AmendTraining(change) if change != TrainingChange():
             amendment = TrainingAmendment(change=change, first_round=last_opened_round + 1)
             return replace(terms, training=(*terms.training, amendment))
         case orders.RemoveData(chunks) as removal if _is_removable(terms, chunks, final_round):

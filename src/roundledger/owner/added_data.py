@@ -1,0 +1,194 @@
+"""Writes, checks and uploads a dataset that the owner adds to a running run."""
+
+import asyncio
+import shutil
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.concurrency import run_concurrently
+from roundledger.owner.creation import read_text_files
+from roundledger.owner.orders import present_credential
+from roundledger.owner.signing import Owner
+from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
+from roundledger.owner.takedown.excluded_data import (
+    ExcludedDataError,
+    check_fingerprints,
+    fetch_excluded_data,
+)
+from roundledger.owner.takedown.fingerprints import read_fingerprints
+from roundledger.owner.takedown.sealed_fingerprints import call_majority
+from roundledger.owner.takedown.search import ChunkDecoder
+from roundledger.owner.takedown.served_shards import ServedShards
+from roundledger.owner.takedown.shared_text import check_unless_shared
+from roundledger.protocol.added_data import (
+    MAX_ADDED_DATASETS,
+    MAX_WEIGHT_PPM,
+    AddedDataset,
+    get_byte_offsets,
+)
+from roundledger.protocol.amendments import TrainingAmendment, TrainingChange
+from roundledger.protocol.api.added_data import STORE_SHARD, StorageGrant, StoreShardRequest
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.orders import AmendTraining
+from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import Signed
+from roundledger.storage.dataset_shards import (
+    ShardedDataset,
+    open_added_dataset,
+    write_added_dataset,
+)
+from roundledger.storage.disk import lock_directory
+from roundledger.storage.local_files import read_file
+from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.registry import load_program
+
+MAX_PARALLEL_SHARDS = 4
+
+
+def check_mixing(recipe: Recipe, byte_count: int) -> None:
+    """Raise unless the run's program would read such a dataset, which no node checks."""
+    spec = DatasetSpec(bytes(32), byte_count, recipe.dataset.chunk_bytes)
+    change = TrainingChange(dataset=AddedDataset(index=1, spec=spec, weight_ppm=MAX_WEIGHT_PPM))
+    amendment = TrainingAmendment(change=change, first_round=1)
+    byte_ranges = load_program(recipe).amend_training((amendment,)).select_data_ranges(1, 0)
+    if not any(item.start in get_byte_offsets(1, spec) for item in byte_ranges):
+        raise ConfigurationError(
+            f"program {recipe.program.name!r} reads nothing of an added dataset of "
+            f"{byte_count:,} bytes; it must hold one window, and the program must use `DataMix`"
+        )
+
+
+async def upload_shards(
+    session: Session,
+    node_names: Sequence[str],
+    grant: Signed[StorageGrant],
+    shard_count: int,
+    read_shard: Callable[[int], bytes],
+) -> None:
+    """Return once a majority of the aggregators `node_names` has stored every shard."""
+
+    async def store_dataset(node_name: str) -> None:
+        shard_indexes = iter(range(shard_count))
+
+        async def store_shards() -> None:
+            for index in shard_indexes:
+                data = await asyncio.to_thread(read_shard, index)
+                await session.call([node_name], STORE_SHARD, StoreShardRequest(grant, index, data))
+
+        await run_concurrently(store_shards() for _ in range(MAX_PARALLEL_SHARDS))
+
+    await call_majority(node_names, "store added datasets", store_dataset)
+
+
+class DatasetAddition:
+    """Each step can be repeated. None changes the run before the order of `store_dataset`."""
+
+    def __init__(self, owner: Owner, report_note: Callable[[str], None]) -> None:
+        self._owner = owner
+        self._manifest = owner.run.manifest
+        self._report_note = report_note
+        self._decode_chunk: ChunkDecoder | None = None
+        if not self._manifest.rules.allows_amendments:
+            raise ConfigurationError("the data of a version 1 run is fixed; start a successor run")
+        check_mixing(self._manifest.recipe, 2**30)
+
+    async def write_dataset(
+        self, session: Session, names: Sequence[str], text_field: str
+    ) -> ShardedDataset:
+        """Convert the files as `init` did, into the run directory's shards."""
+        recipe, shards_path = self._manifest.recipe, self._owner.directory.shards_path
+        await Reader(session).fetch_takedowns()  # A stopped run fails before the long part.
+        if recipe.shards:
+            local = ShardedDataset(shards_path, recipe.dataset, recipe.shards)
+            served = ServedShards(local, Downloader(session, self._manifest))
+            parts = await asyncio.to_thread(self._tokenize_files, served, names, text_field)
+        else:
+            parts = [read_text_files(Path(), names)]
+        with lock_directory(shards_path.with_suffix(".lock")):
+            spec = await asyncio.to_thread(
+                write_added_dataset, shards_path, parts, recipe.dataset.chunk_bytes
+            )
+        if spec is None:
+            raise ConfigurationError(f"{', '.join(names)} holds no data")
+        return open_added_dataset(shards_path, spec)
+
+    async def store_dataset(
+        self, session: Session, dataset: ShardedDataset, weight_ppm: int
+    ) -> AmendTraining | None:
+        """Return the order to issue, or None if the run has the dataset with that weight."""
+        training = (await Reader(session).fetch_takedowns()).training
+        added = [item.change.dataset for item in training if item.change.dataset]
+        known = next((item for item in added if item.spec == dataset.spec), None)
+        if known is None:
+            try:
+                await self._check_dataset(session, dataset, len(added))
+            except ConfigurationError:
+                shutil.rmtree(dataset.directory, ignore_errors=True)
+                raise
+        elif known.weight_ppm != weight_ppm:
+            raise ConfigurationError(
+                f"the run has these files as dataset {known.index}, with the weight "
+                f"{known.weight_ppm / MAX_WEIGHT_PPM:g}, which cannot be changed"
+            )
+        owner, layout = self._owner, dataset.layout
+        max_bytes = len(layout.get_chunk_indexes(0)) * layout.record_bytes
+        present_credential(session, owner.format_credential())
+        self._report_note(f"Storing {layout.chunk_count * layout.record_bytes:,} bytes of shards.")
+        await upload_shards(
+            session,
+            NodeRole.AGGREGATOR.select_names(owner.directory.read_urls().urls),
+            owner.key.sign(owner.run.run_id, StorageGrant(spec=dataset.spec)),
+            layout.shard_count,
+            lambda index: read_file(dataset.get_path(index), max_bytes),
+        )
+        if known:
+            return None
+        addition = AddedDataset(index=len(added) + 1, spec=dataset.spec, weight_ppm=weight_ppm)
+        return AmendTraining(TrainingChange(dataset=addition))
+
+    def _tokenize_files(
+        self, first_dataset: Dataset, names: Sequence[str], text_field: str
+    ) -> Iterable[bytes]:
+        from roundledger.owner.models.added_files import tokenize_added_files
+        from roundledger.owner.models.token_text import TokenText
+
+        recipe = self._manifest.recipe
+        self._decode_chunk = TokenText(recipe, first_dataset).decode_added_chunk
+        return tokenize_added_files(recipe, first_dataset, names, text_field, self._report_note)
+
+    async def _check_dataset(self, session: Session, dataset: Dataset, added_count: int) -> None:
+        recipe = self._manifest.recipe
+        if dataset.spec.root == recipe.dataset.root:
+            raise ConfigurationError("these files are the dataset that the run started with")
+        if added_count >= MAX_ADDED_DATASETS:
+            raise ConfigurationError(f"a run can add {MAX_ADDED_DATASETS} datasets")
+        check_mixing(recipe, dataset.spec.byte_count)
+        try:
+            await self._check_exclusions(session, dataset)
+        except ExcludedDataError as error:
+            raise ConfigurationError(
+                "the files hold data that this run or an ancestor has excluded, at about byte "
+                f"{min(error.offsets.values()):,} of {error.byte_count:,}; delete those documents"
+            ) from error
+
+    async def _check_exclusions(self, session: Session, dataset: Dataset) -> None:
+        manifest, directory = self._manifest, self._owner.directory
+        owner_path, shards_path = directory.owner_path, directory.shards_path
+        source = nullcontext(session), manifest, shards_path, owner_path
+        excluded = await fetch_excluded_data(session, manifest, shards_path, owner_path)
+        no_chunks, ranges = PartialDataset(manifest.recipe.dataset), read_signed_ranges(owner_path)
+        saved = {
+            *read_fingerprints(owner_path),
+            *iterate_document_fingerprints(owner_path, ranges, no_chunks),
+        }
+        if excluded:
+            saved.update(excluded.list_document_fingerprints(owner_path))
+            await check_unless_shared(partial(excluded.check_dataset, dataset), *source, saved)
+        check = partial(check_fingerprints, dataset, manifest.recipe, saved, self._decode_chunk)
+        await check_unless_shared(check, *source, saved)

@@ -1,0 +1,42 @@
+"""Tokenizes the files of an added dataset with the run's own tokenizer."""
+
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from roundledger.owner.models.configuration import CONFIGURATION_NAME, parse_configuration
+from roundledger.owner.models.data_files import (
+    check_file,
+    describe_files,
+    describe_skipped_files,
+    list_data_files,
+)
+from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.dataset import Dataset
+from roundledger.training.llama.dimensions import Dimensions
+
+
+def tokenize_added_files(
+    recipe: Recipe,
+    first_dataset: Dataset,
+    names: Sequence[str],
+    text_field: str,
+    report_note: Callable[[str], None],
+) -> Iterator[bytes]:
+    """Check every file before the call returns. `first_dataset` holds the model's files."""
+    byte_ranges = {item.name: item.byte_range for item in recipe.files}
+    configuration, _ = parse_configuration(
+        CONFIGURATION_NAME, first_dataset.read_range(byte_ranges[CONFIGURATION_NAME])
+    )
+    definition = first_dataset.read_range(byte_ranges[TOKENIZER_NAME])
+    data = list_data_files(Path(), names)
+    summaries = [check_file(path, text_field) for path in data.paths]
+    for line in (
+        *describe_files("Added data", summaries),
+        *describe_skipped_files(data.skipped_paths),
+    ):
+        report_note(line)
+    token_bytes = Dimensions(**recipe.program.settings).token_bytes
+    return FileTokenizer(definition, configuration, text_field).encode_files(
+        data.paths, token_bytes
+    )

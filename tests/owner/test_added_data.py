@@ -1,0 +1,141 @@
+"""`data add` on real nodes, and what the other commands do with an added dataset."""
+
+import random
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
+from roundledger.protocol.orders import AmendTraining
+from roundledger.storage.dataset_shards import open_added_dataset
+from tests.client.scenarios import SMALL_DECODER
+from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
+from tests.support.commands import (
+    list_orders,
+    list_reader_options,
+    run_command,
+    run_failing,
+    run_json,
+    start_cluster,
+    start_volunteer,
+    wait_for_status,
+)
+from tests.support.restores import imitate_volume_snapshot
+
+ADDED_TEXT = random.Random(1).randbytes(8_000).hex()
+DOCUMENT = ADDED_TEXT[5000:5100]
+KEPT_TEXT = ADDED_TEXT[:4096] + ADDED_TEXT[8192:]
+
+
+def has_text(path, text):
+    return any(text.encode() in item.read_bytes() for item in path.rglob("shard-*.bin"))
+
+
+@pytest.fixture(scope="module")
+def mixed(tmp_path_factory):
+    """A run that has added a dataset, and erased one document of it."""
+    root = tmp_path_factory.mktemp("mixed")
+    for name, text in ("first", TEXT), ("added", ADDED_TEXT), ("document", DOCUMENT):
+        (root / name).write_text(text)
+    settings = RunSettings(
+        training=TrainingSettings(text_file=str(root / "first"), program_settings=SMALL_DECODER),
+        rounds=RoundSettings(round_seconds=30, window_seconds=0.1, seal_when_complete=True),
+        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+    )
+    create_run(path := root / "run", settings)
+    with start_cluster(path), start_volunteer(path, "host"):
+        plain_round = pause_after_round(path, 1)
+        run_json("data", "add", path, "--data", root / "added", "--weight", 0.75)
+        run_json("resume", path)
+        mixed_round = pause_after_round(path, plain_round + 3)
+        url, *key = list_reader_options(path)
+        run_json("export", root / "export", "--url", url, *key)
+        assert has_text(root / "export", DOCUMENT) and has_text(path / "nodes", DOCUMENT)
+        listed = run_json("data", "rounds", path, "--document", root / "document")
+        run_json("data", "exclude", path, "--document", root / "document")
+        run_json("resume", path)
+        pause_after_round(path, mixed_round + 3)
+        run_json("data", "remove", path)
+        wait_for_status(path, lambda _: not has_text(path / "nodes", DOCUMENT))
+        run_json("export", root / "export", "--url", url, *key)
+        run_json("backup", path, root / "backup")
+    return SimpleNamespace(root=root, listed=listed, rounds=range(plain_round + 1, mixed_round + 1))
+
+
+@pytest.fixture
+def run_path(mixed, tmp_path):
+    imitate_volume_snapshot(path := shutil.copytree(mixed.root / "run", tmp_path / "run"))
+    return path
+
+
+def test_takedown_and_replay_cover_the_added_dataset(mixed):
+    index = DATASET_STRIDE_CHUNKS + 1
+    assert mixed.listed["chunks"] == [{"start": index, "stop": index + 1}]
+    reading_rounds = {item["round_number"] for item in mixed.listed["rounds"]}
+    assert reading_rounds and reading_rounds <= set(mixed.rounds)
+    for name in "export", "backup":
+        assert has_text(mixed.root / name, KEPT_TEXT[:100])
+        assert not has_text(mixed.root / name, DOCUMENT)
+    report = run_json("replay", mixed.root / "export", "--reexecute")
+    assert len(report["skipped_slots"]) == len(reading_rounds) < report["final_rounds"]
+
+
+def test_wrong_files_and_weights_are_refused_and_a_repetition_adds_nothing(mixed, run_path):
+    arguments, path = ("data", "add", run_path, "--data"), run_path.with_name("new")
+    with start_cluster(run_path):
+        for text, weight, message in (
+            (f"{TEXT[::-1]}{DOCUMENT}", 0.5, "has excluded"),
+            (TEXT, 0.5, "started with"),
+            ("short", 0.5, "must hold one window"),
+            ("", 0.5, "holds no data"),
+            (ADDED_TEXT, 0.5, "with the weight 0.75"),
+            (TEXT[::-1], "nan", "is not between"),
+        ):
+            path.write_text(text)
+            assert message in run_command(*arguments, path, "--weight", weight).stderr
+        assert run_json(*arguments, mixed.root / "added", "--weight", 0.75)["orders"] == []
+        assert "no added dataset 2" in run_failing("data", "rounds", run_path, "--bytes", "2:0-9")
+        assert run_json("data", "rounds", run_path, "--bytes", "1:5000-5099") == mixed.listed
+    assert not has_text(run_path / "nodes", DOCUMENT)
+    assert len(list((run_path / "shards").iterdir())) == 1
+
+
+def test_program_that_mixes_no_data_is_refused(tmp_path):
+    create_synthetic_run(path := tmp_path / "run")
+    assert "DataMix" in run_failing("data", "add", path, "--data", "run.txt", "--weight", 1)
+
+
+def check_successor(path):
+    with start_cluster(path):
+        run_json("resume", path)
+        with start_volunteer(path, "next-host"):
+            wait_for_status(path, lambda status: status["final_round"] >= 2)
+        actions = [order.body.action for order in list_orders(path)]
+    (dataset,) = (item.change.dataset for item in actions if isinstance(item, AmendTraining))
+    stored = open_added_dataset(path / "nodes" / "aggregator-0" / "shards", dataset.spec)
+    assert stored.read_range(range(dataset.spec.byte_count)).decode() == KEPT_TEXT
+    assert dataset.weight_ppm == 750_000
+
+
+def test_restored_run_keeps_the_mix_without_the_excluded_chunk(mixed, tmp_path):
+    run_json("restore", shutil.copytree(mixed.root / "backup", tmp_path / "copy"), tmp_path / "new")
+    check_successor(tmp_path / "new")
+
+
+def test_hand_over_keeps_the_mix_and_refuses_the_excluded_document(mixed, run_path):
+    shutil.rmtree(run_path / "shards")
+    successor, text_path = run_path.with_name("next"), run_path.with_name("first")
+    with start_cluster(run_path):
+        run_json("hand-over", run_path, successor, "--draft")
+        run_file = successor / "run.toml"
+        run_file.write_text(run_file.read_text().replace(str(mixed.root), str(run_path.parent)))
+        text_path.write_text(TEXT + DOCUMENT)
+        assert "excluded data" in run_command("hand-over", run_path, successor).stderr
+        text_path.write_text(TEXT)
+        run_json("hand-over", run_path, successor)
+        run_json("hand-over", run_path, run_path.with_name("plain"), "--drop-added-data")
+    assert not has_text(run_path.with_name("plain"), KEPT_TEXT[:100])
+    check_successor(successor)
