@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from collections import OrderedDict
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
@@ -16,20 +17,20 @@ ValueT = TypeVar("ValueT")
 class LruCache(Generic[KeyT, ValueT]):
     def __init__(self, max_count: int) -> None:
         self._max_count = max_count
-        self._values: dict[KeyT, ValueT] = {}
+        # A plain dictionary would search its first key behind all the deleted ones.
+        self._values: OrderedDict[KeyT, ValueT] = OrderedDict()
 
     def get(self, key: KeyT) -> ValueT | None:
-        value = self._values.pop(key, None)
-        if value is not None:
-            self._values[key] = value
+        if (value := self._values.get(key)) is not None:
+            self._values.move_to_end(key)
         return value
 
     def put(self, key: KeyT, value: ValueT) -> ValueT:
         """Store and return `value`."""
-        self._values.pop(key, None)
         self._values[key] = value
+        self._values.move_to_end(key)
         if len(self._values) > self._max_count:
-            del self._values[next(iter(self._values))]
+            self._values.popitem(last=False)
         return value
 
     def discard(self, key: KeyT) -> None:
