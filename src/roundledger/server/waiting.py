@@ -62,8 +62,14 @@ class ChangeNotifier:
 class Batcher(Generic[ItemT]):
     """Processes one batch at a time. Each item joins a batch that starts after its submission."""
 
-    def __init__(self, process_batch: Callable[[list[ItemT]], Awaitable[object]]) -> None:
+    def __init__(
+        self,
+        process_batch: Callable[[list[ItemT]], Awaitable[object]],
+        compute_delay_ms: Callable[[], int] = int,
+    ) -> None:
+        """`compute_delay_ms` returns for how long a batch's first item waits for others."""
         self._process_batch = process_batch
+        self._compute_delay_ms = compute_delay_ms
         self._queue: list[tuple[ItemT, asyncio.Future[str | None]]] = []
         self._has_items = asyncio.Event()
 
@@ -78,6 +84,8 @@ class Batcher(Generic[ItemT]):
     async def run(self) -> None:
         while True:
             await self._has_items.wait()
+            if delay_ms := self._compute_delay_ms():
+                await asyncio.sleep(delay_ms / 1000)
             self._has_items.clear()
             batch, self._queue = self._queue, []
             failure = None

@@ -3,10 +3,11 @@
 The leader trusts them, so a checksum covers each from before its verification on.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from enum import IntEnum
+from functools import partial
 
+from roundledger.concurrency import run_concurrently
 from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
@@ -18,11 +19,12 @@ from roundledger.server.replica.api.ledger_source import LedgerSource
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, PassBatch
 from roundledger.server.waiting import Batcher
 
-STAGES_PER_INTERVAL = 10
+# A later stage waits this part of an interval per stage for the batches of other processes.
+STAGE_DELAY_DIVISOR = 8
 
 
 class Stage(IntEnum):
-    """All processes send at the same ledger time, and each later stage shortly afterwards."""
+    """All processes send their clients' passes at the same ledger time."""
 
     FROM_CLIENT = 0
     FROM_GATEWAY = 1
@@ -41,23 +43,17 @@ class PassMerger:
         self._ledger = ledger
         self._state = ledger.state
         self._propose = propose
-        self._batcher: Batcher[tuple[PassBatch, Stage]] = Batcher(self._merge_batches)
-        # By stage: set at the end of the wait that all of its present batches share.
-        self._due_events: dict[Stage, asyncio.Event] = {}
+        self._batchers: list[Batcher[PassBatch]] = [
+            Batcher(partial(self._merge_batches, stage), partial(self._compute_delay_ms, stage))
+            for stage in Stage
+        ]
 
     async def run(self) -> None:
-        await self._batcher.run()
+        await run_concurrently(batcher.run() for batcher in self._batchers)
 
-    async def record_passes(self, batch: PassBatch, stage: Stage) -> None:
+    def record_passes(self, batch: PassBatch, stage: Stage) -> Awaitable[None]:
         """Return once the state includes those that still answer an audit."""
-        if stage not in self._due_events and (delay_ms := self._compute_delay_ms(stage)):
-            self._due_events[stage] = asyncio.Event()
-            asyncio.get_running_loop().call_later(
-                delay_ms / 1000, lambda: self._due_events.pop(stage).set()
-            )
-        if is_due := self._due_events.get(stage):
-            await is_due.wait()
-        await self._batcher.submit_item((batch, stage))
+        return self._batchers[stage].submit_item(batch)
 
     async def answer_proposal(self, request: ProposeRequest, stage: Stage) -> ProposeReply:
         if not isinstance(request.command, RecordPasses):
@@ -68,22 +64,21 @@ class PassMerger:
         return ProposeReply(self._state.position, None)
 
     def _compute_delay_ms(self, stage: Stage) -> int:
-        if not (interval_ms := compute_batch_interval_ms(self._state)):
-            return 0
-        offset_ms = stage * interval_ms // STAGES_PER_INTERVAL
-        delay_ms = (offset_ms - self._ledger.estimate_time_ms()) % interval_ms
-        # A batch that has missed its time does not wait for a second interval.
-        return delay_ms if stage is Stage.FROM_CLIENT or delay_ms < interval_ms // 3 else 0
+        """Each process's estimate of the time lags differently, so only the first stage uses it."""
+        interval_ms = compute_batch_interval_ms(self._state)
+        if interval_ms and stage is Stage.FROM_CLIENT:
+            return -self._ledger.estimate_time_ms() % interval_ms
+        return stage * interval_ms // STAGE_DELAY_DIVISOR
 
-    async def _merge_batches(self, batches: list[tuple[PassBatch, Stage]]) -> None:
+    async def _merge_batches(self, stage: Stage, batches: list[PassBatch]) -> None:
         passes = {
             identify_pass(signed_pass.body): signed_pass
-            for batch, stage in batches
+            for batch in batches
             for signed_pass in batch.passes
             if stage is not Stage.FROM_CLIENT or find_answered_audit(self._state, signed_pass.body)
         }
         request = ProposeRequest(RecordPasses(tuple(passes.values())))
-        for batch, _ in batches:
+        for batch in batches:
             verify_checksum(batch)
         if passes:
             reply = await self._propose(request)

@@ -1,13 +1,12 @@
 """Verifies the passes that auditors submit."""
 
 from roundledger.ledger.amendments import compute_pass_suffix
-from roundledger.ledger.audits.passes import find_answered_audit
+from roundledger.ledger.audits.passes import AnsweredAudit, find_answered_audit
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.participation import SUBMIT_PASSES, PassesRequest, PresentedPass
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.contributions import compute_trace_commitment
-from roundledger.protocol.entries import RecordPasses
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import Signed
@@ -48,21 +47,29 @@ class PassService:
 
     async def _submit_new_passes(self, request: PassesRequest) -> bool:
         """Return whether any pass answers a pending audit."""
-        state = self._state
         await self._ledger.wait_for_index(request.min_log_index)
-        if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
-            await self._ledger.synchronize()
         # Resent passes cost one hash each, and one signature check in all.
         unique_passes = {identify_pass(item.audit_pass.body): item for item in request.passes}
         checked = PassBatch(tuple(item.audit_pass for item in unique_passes.values()))
-        passes = []
+        passes: list[Signed[AuditPass]] = []
+        is_synchronized = False
         for presented in unique_passes.values():
-            if self._answers_audit(presented):
-                await self._verify_signature(presented.audit_pass)
+            audit = find_answered_audit(self._state, presented.audit_pass.body)
+            if audit is None and not is_synchronized:
+                await self._ledger.synchronize()
+                audit = find_answered_audit(self._state, presented.audit_pass.body)
+                is_synchronized = True
+            self._verify_steps(presented, audit)
+            if audit:
+                # The server paces requests, but not the rest of one, or the end of a shared wait.
+                if passes or is_synchronized:
+                    await self._pacer.wait_for_turn()
+                self._verify_signature(presented.audit_pass)
                 passes.append(presented.audit_pass)
         if not passes:
             if request.passes:
-                await self._verify_signature(request.passes[0].audit_pass)
+                await self._pacer.wait_for_turn()
+                self._verify_signature(request.passes[0].audit_pass)
             return False
         batch = checked
         if len(passes) < len(checked.passes):
@@ -71,11 +78,10 @@ class PassService:
         await self._merger.record_passes(batch, Stage.FROM_CLIENT)
         return True
 
-    async def _verify_signature(self, signed_pass: Signed[AuditPass]) -> None:
-        await self._pacer.wait_for_turn()
-        self._signatures.verify_command(RecordPasses((signed_pass,)))
+    def _verify_signature(self, signed_pass: Signed[AuditPass]) -> None:
+        self._signatures.verify_statement(signed_pass, signed_pass.body.auditor_index)
 
-    def _answers_audit(self, presented: PresentedPass) -> bool:
+    def _verify_steps(self, presented: PresentedPass, audit: AnsweredAudit | None) -> None:
         run_id, step_digests = self._state.run_id, presented.step_digests
         audit_pass = presented.audit_pass.body
         auditor_index = audit_pass.auditor_index
@@ -83,7 +89,7 @@ class PassService:
         knowledge_digest = compute_knowledge_digest(run_id, auditor_index, step_digests)
         if knowledge_digest != audit_pass.knowledge_digest:
             raise InvalidRequestError(f"{subject} do not match knowledge_digest")
-        if audit := find_answered_audit(self._state, audit_pass):
+        if audit:
             header = audit.signed_header.body
             commitment = compute_trace_commitment(run_id, header.slot, step_digests)
             if commitment != header.trace_commitment:
@@ -93,4 +99,3 @@ class PassService:
                 raise InvalidRequestError(
                     f"{subject} are signed under other exclusions or training"
                 )
-        return audit is not None
