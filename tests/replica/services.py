@@ -28,7 +28,8 @@ class ScriptedReplica(AuditScript):
         self.entry_listeners, self.changes = [], ChangeNotifier()
         super().__init__(host_count, auditor_count, **options)
         self.prepare_read, self.wait_for_index = AsyncMock(), AsyncMock()
-        self.synchronize = AsyncMock()
+        self.synchronize, self.catch_up = AsyncMock(), AsyncMock()
+        self.next_refresh_number = self.refreshed_number = 0
         self.loaded_rounds, self.has_history = [], True
         self.liveness = Mock(view=LeaderView(), presence=PresenceTable(), view_listeners=[])
         self.voided_passes = VoidedPasses(self, self)

@@ -148,6 +148,21 @@ async def test_lagging_gateway_answers_nothing_older_than_its_replica_has(cluste
 
 
 @simulate_gateways
+async def test_parked_poll_needs_a_barrier_only_if_no_later_call_has_fetched_entries(cluster, name):
+    version = (await cluster.poll_gateway(name, 0)).version
+    cluster.call_counts.clear()
+    await cluster.poll_gateway(name, 0, version, wait_ms=1_000)
+    assert cluster.call_counts[endpoints.PASS_BARRIER] == 0
+    cluster.gateways.network.delay_ms = (100, 100)
+    await cluster.enroll_participant(7)
+    await wait_until(lambda: 7 in cluster.nodes[name].state.participants)
+    log_index = cluster.nodes[name].state.log_index
+    assert cluster.get_gateway(name)[0].mirror.state.log_index < log_index
+    duties = await cluster.poll_gateway(name, 0, version, wait_ms=1)
+    assert duties.position.log_index >= log_index
+
+
+@simulate_gateways
 async def test_min_log_index_beyond_the_replica_is_refused(cluster, name):
     future_index = cluster.state.log_index + 1_000
     poll = replace(cluster.build_poll(0), min_log_index=future_index)

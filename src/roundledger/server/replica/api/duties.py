@@ -91,16 +91,21 @@ class DutyService:
     async def _wait_for_duties(self, request: PollRequest) -> None:
         presence = request.presence.body
         index = presence.participant_index
+        ledger, refresh_number = self._ledger, self._ledger.next_refresh_number
         if self._verified_presences.get(index) != request.presence:
+            await ledger.catch_up()
             # A ledger that has lost the enrollment must not make the participant leave.
-            await self._ledger.wait_for_index(request.min_log_index)
+            await ledger.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
-        await self._ledger.wait_for_index(request.min_log_index)
+        await ledger.wait_for_index(request.min_log_index)
         self._liveness.start_poll(packed := pack_presence(presence))
         try:
             if request.wait_ms and request.known_version == self._versions.get_version(index):
                 await self._park_poll(index, min(request.wait_ms, MAX_WAIT_MS))
-                await self._ledger.wait_for_index(request.min_log_index, timeout_ms=0)
+            # The calls that fetch entries during a wait make this one needless.
+            if ledger.refreshed_number < refresh_number:
+                await ledger.catch_up()
+            await ledger.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(packed)
 

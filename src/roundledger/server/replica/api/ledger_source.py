@@ -20,6 +20,9 @@ class LedgerSource(ABC):
         self.state = state
         # Called synchronously after each entry.
         self.entry_listeners: list[Callable[[Outcome], None]] = []
+        # A copy numbers its calls to the replica. The state includes all that the node had shown to
+        # any client when the call `refreshed_number` started.
+        self.next_refresh_number = self.refreshed_number = 0
         self._settings = settings
         # The monotonic time that corresponds to `state.time_ms`.
         self._applied_ms = 0
@@ -39,6 +42,10 @@ class LedgerSource(ABC):
         """Estimate the leader's ledger clock. It informs clients and decides nothing."""
         tick_interval_ms = self._settings.compute_tick_interval_ms(self.state.policy.round_ms)
         return self.state.time_ms + min(get_monotonic_ms() - self._applied_ms, 2 * tick_interval_ms)
+
+    async def catch_up(self) -> None:
+        """Wait for all that the replica has applied, and so for all that any gateway has shown."""
+        return
 
     @abstractmethod
     async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:

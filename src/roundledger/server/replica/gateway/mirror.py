@@ -34,6 +34,7 @@ class LedgerMirror(LedgerSource):
         self, state: LedgerState, transport: Transport, replica_name: str, settings: ReplicaSettings
     ) -> None:
         super().__init__(state, settings)
+        self.next_refresh_number = 1
         self.applied_index: int = state.log_index
         self.view = endpoints.ReplicaView(f"the gateway of {replica_name} has not caught up yet")
         self.view_listeners: list[Callable[[], None]] = []
@@ -56,7 +57,7 @@ class LedgerMirror(LedgerSource):
                 self._is_needed.clear()
                 await wait_for_event(self._is_needed, IDLE_INTERVAL_MS)
             request = endpoints.FollowRequest(self.applied_index + 1, self.view)
-            start_ms = get_monotonic_ms()
+            start_ms, refresh_number = get_monotonic_ms(), self._start_refresh()
             try:
                 reply = await self._transport.call(
                     self._replica_name,
@@ -70,12 +71,13 @@ class LedgerMirror(LedgerSource):
             else:
                 self._view_expiry_ms = start_ms + VIEW_LIFETIME_MS
                 self._apply_reply(reply)
+                if self._is_current and self.is_available():
+                    self.refreshed_number = refresh_number
 
     def is_available(self) -> bool:
         return self.view.refusal is None
 
     async def catch_up(self, barrier: endpoints.Barrier = endpoints.Barrier.APPLIED) -> None:
-        """Wait for all that the replica has applied, and so for all that any gateway has shown."""
         await self._barriers.join_call(barrier)
 
     async def synchronize(self) -> None:
@@ -84,7 +86,8 @@ class LedgerMirror(LedgerSource):
     async def wait_for_index(self, log_index: int, timeout_ms: int = BRIEF_WAIT_MS) -> None:
         """Only the replica refuses a request, because this copy may merely be slow."""
         state = self.state
-        is_ready = await self._wait_until(
+        self._is_needed.set()  # Also for a poll that is about to park.
+        is_ready = (state.log_index >= log_index and self.is_available()) or await self._wait_until(
             lambda: state.log_index >= log_index and self.is_available(), timeout_ms
         )
         if not is_ready or get_monotonic_ms() >= self._view_expiry_ms:
@@ -94,8 +97,12 @@ class LedgerMirror(LedgerSource):
                 f"log_index={state.log_index} is behind min_log_index={log_index}"
             )
 
+    def _start_refresh(self) -> int:
+        self.next_refresh_number += 1
+        return self.next_refresh_number - 1
+
     async def _wait_until(self, condition: Callable[[], bool], timeout_ms: int) -> bool:
-        self._is_needed.set()  # Also for a poll that is about to park.
+        self._is_needed.set()
         self._waiter_count += 1
         try:
             return await self.changes.wait_until(condition, timeout_ms)
@@ -104,12 +111,18 @@ class LedgerMirror(LedgerSource):
 
     async def _run_barrier(self, barrier: endpoints.Barrier) -> None:
         timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(barrier)
-        reply = await self._transport.call(
-            self._replica_name, endpoints.PASS_BARRIER, request, timeout_ms=timeout_ms
-        )
+        refresh_number = self._start_refresh()
+        try:
+            reply = await self._transport.call(
+                self._replica_name, endpoints.PASS_BARRIER, request, timeout_ms=timeout_ms
+            )
+        except UnavailableError as error:
+            error.position = None  # This copy may not have reached it.
+            raise
         log_index = reply.position.log_index
         if not await self._wait_until(lambda: self.applied_index >= log_index, timeout_ms):
             raise UnavailableError(f"the gateway of {self._replica_name} is behind {log_index=}")
+        self.refreshed_number = refresh_number
 
     def _apply_reply(self, reply: endpoints.FollowReply) -> None:
         self._applied_ms = get_monotonic_ms() - reply.elapsed_ms

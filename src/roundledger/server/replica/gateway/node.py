@@ -101,10 +101,6 @@ class Gateway:
     async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         if not (self.mirror and self.mirror.has_caught_up):
             return await self._relay.relay_request(endpoint, request)
-        if (
-            endpoint is POLL_DUTIES
-        ):  # Any other request reaches the replica, or a barrier, in any case.
-            await self.mirror.catch_up()
         return await self._local_service.dispatch(endpoint, request)
 
 
