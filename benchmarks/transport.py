@@ -5,7 +5,7 @@ import socket
 import statistics
 import tempfile
 import time
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
 import psutil
@@ -23,7 +23,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange, DatasetRead
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import Message
-from roundledger.protocol.replies import Position
+from roundledger.protocol.replies import Position, QueuedError
 from roundledger.protocol.rpc import Endpoint, Route, Service
 from roundledger.server.config import SERVER_IDENTITY_FILE
 
@@ -83,7 +83,10 @@ async def upload_bytes(transport, byte_count):
 
 async def download_bytes(transport, byte_count):
     read = DatasetRead(bytes(32), 0, max_bytes=byte_count)
-    reply = await transport.call(NODE_NAME, GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
+    reply = None
+    while reply is None:
+        with suppress(QueuedError):  # The server has held the request for seconds already.
+            reply = await transport.call(NODE_NAME, GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
     if len(reply.data) != byte_count or reply.data[-16:] != PAYLOAD[:byte_count][-16:]:
         raise RuntimeError(f"wrong data for {byte_count=}")
 
@@ -119,6 +122,7 @@ async def measure_http(server, url, trust, connection_count):
         results["server_rss_megabytes"] = server.memory_info().rss // 10**6
         for name, case in {
             "http_post_200": (transports, upload_bytes, 200, repeat_count),
+            "http_post_20k": (transports, upload_bytes, 20_000, repeat_count),
             "http_post_100k": (transports, upload_bytes, 100_000, repeat_count),
             "http_get_100k": (transports, download_bytes, 100_000, repeat_count),
             "http_post_20m": (transports[:8], upload_bytes, 20_000_000, 8),

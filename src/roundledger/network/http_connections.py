@@ -2,8 +2,7 @@
 
 import asyncio
 import math
-import re
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable
 from email.utils import formatdate
 from http import HTTPStatus
@@ -14,7 +13,6 @@ from roundledger.network.fair_share import AddressQuota, BodyShare, FairShare
 from roundledger.network.http_stream import (
     WRITE_CHUNK_BYTES,
     HttpStream,
-    MalformedHttpError,
     allocate_buffer,
 )
 from roundledger.network.link_scheduler import Flow, LinkScheduler
@@ -52,7 +50,6 @@ BODY_TURNS_PER_ITERATION = 4
 READ_THRESHOLD_BYTES = 256 * 1024
 # TLS may have read this much of the rest of a body, as a part of a record.
 _MAX_UNDECRYPTED_BYTES = 17 * 1024
-_ABSOLUTE_FORM_PREFIX = re.compile(rb"^https?://[^/?]*/?", re.IGNORECASE)
 _STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
 
 
@@ -77,8 +74,10 @@ class ClientLimits:
         self.settings = settings
         self.link = link
         self.connections: set[ClientConnection] = set()
-        # By address: those between two requests, the longest idle first.
-        self._idle_connections: dict[str, OrderedDict[ClientConnection, None]] = {}
+        # By address, in the order in which their latest replies ended. Some are busy again.
+        self._idle_connections: defaultdict[str, OrderedDict[ClientConnection, None]] = defaultdict(
+            OrderedDict
+        )
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = BodyShare(settings.max_upload_bytes)
         self.round_traffic = TrafficClass(settings, ROUND_REQUESTS_PER_ITERATION)
@@ -106,7 +105,9 @@ class ClientLimits:
                 connection.handle_timeout()
 
     def add_idle_connection(self, connection: "ClientConnection") -> None:
-        self._idle_connections.setdefault(connection.address, OrderedDict())[connection] = None
+        idle = self._idle_connections[connection.address]
+        idle[connection] = None
+        idle.move_to_end(connection)
 
     def remove_idle_connection(self, connection: "ClientConnection") -> None:
         if idle := self._idle_connections.get(connection.address):
@@ -116,9 +117,12 @@ class ClientLimits:
 
     def evict_idle_connection(self, address: str) -> None:
         """Hosts that share an address leave idle connections behind at each failover."""
-        if idle := self._idle_connections.get(address):
-            self.counters["evicted_connections"] += 1
-            next(iter(idle)).evict()
+        while idle := self._idle_connections.get(address):
+            self.remove_idle_connection(connection := next(iter(idle)))
+            if connection.is_reusable and not connection.is_busy:
+                self.counters["evicted_connections"] += 1
+                connection.evict()
+                return
 
     async def wait_for_rate(self, address: str) -> None:
         if not await self.request_share.acquire(address, 1, timeout_ms=_RATE_WAIT_MS):
@@ -151,7 +155,8 @@ class ClientConnection(HttpStream):
         self.address = permit.address
         # The event loop time after which the connection is aborted.
         self.deadline = math.inf
-        self.method = self.target = b""
+        # A request is being handled.
+        self.is_busy = False
         self.traffic_class = limits.reader_traffic
         # That of the response.
         self.priority = Priority.STATUS
@@ -174,42 +179,25 @@ class ClientConnection(HttpStream):
         self._release_if_unused()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._unread_body:
-            return self._unread_body[:BODY_BYTES_PER_TURN]
-        return super().get_buffer(sizehint)
+        return self._unread_body[:BODY_BYTES_PER_TURN] if self._unread_body else self._read_view
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._unread_body:
             self._advance_body(self._unread_body, nbytes)
         else:
-            super().buffer_updated(nbytes)
+            self.data_received(self._read_view[:nbytes])
 
     def data_received(self, data: Buffer) -> None:
         if unread := self._unread_body:
             byte_count = min(len(unread), len(data))
             unread[:byte_count], data = data[:byte_count], data[byte_count:]
             self._advance_body(unread, byte_count)
-        if data and not self.is_discarding_input:
-            super().data_received(data)
-            if self._task is None and (self.has_head or self.parse_error is not None):
-                self.limits.remove_idle_connection(self)
-                self._task = self.loop.create_task(self._serve_request())
-
-    def on_url(self, part: bytes) -> None:
-        self.count_head_bytes(len(part))
-        self.method = self.parser.get_method()
-        self.target += part
-
-    def on_headers_complete(self) -> None:
-        # Refused before the parser reaches the body, where every tiny chunk costs a callback.
-        if b"transfer-encoding" in self.headers:
-            raise MalformedHttpError("Transfer-Encoding is not supported; send Content-Length")
-        # httptools would skip such a body and report the request as complete.
-        if self.parser.should_upgrade() and self.get_header(b"content-length").strip("0"):
-            raise MalformedHttpError("a request with a body cannot ask for an Upgrade")
-        if not self.target.startswith(b"/"):
-            self.target = _ABSOLUTE_FORM_PREFIX.sub(b"/", self.target)
-        super().on_headers_complete()
+        if data and not (self.is_discarding_input or self.is_closed):
+            self._parse_input(data)
+            if self.is_busy:
+                self._notify_waiter()
+            elif self.has_head or self.parse_error is not None:
+                self._task, self.is_busy = self.loop.create_task(self._serve_request()), True
 
     def abort(self) -> None:
         """Close without waiting for the client to read buffered output."""
@@ -231,7 +219,7 @@ class ClientConnection(HttpStream):
 
     async def read_body(self, body_bytes: int) -> Buffer:
         """Return the request's body. A client below the minimum rate is disconnected."""
-        start = b"".join(self._take_chunks())
+        start = self.take_body()
         if self.is_complete:
             return start
         body = self._unread_body = allocate_buffer(body_bytes)
@@ -261,9 +249,9 @@ class ClientConnection(HttpStream):
         if self.method != b"HEAD" and link.is_paced(self.priority):
             await link.wait_for_admission(self._get_flow(), self.priority)
 
-    def send_response(
+    async def send_response(
         self, status: int, header_lines: bytes, body: Buffer, body_bytes: int | None = None
-    ) -> Awaitable[None]:
+    ) -> None:
         """Send a response. If `body_bytes` exceeds `body`, `send_body` must send the rest."""
         if status != HTTPStatus.NOT_MODIFIED:
             header_lines += b"Content-Length: %d\r\n" % (body_bytes or len(body))
@@ -272,7 +260,18 @@ class ClientConnection(HttpStream):
             header_lines += b"Connection: close\r\n"
         self.has_sent_head = True
         head = b"%b\r\n%b%b\r\n" % (_STATUS_LINES[status], self.limits.date_line, header_lines)
-        return self.send_body(b"" if self.method == b"HEAD" else body, head)
+        body = b"" if self.method == b"HEAD" else body
+        if self.priority is not Priority.ROUND or len(body) > MAX_URGENT_BYTES:
+            await self.send_body(body, head)
+            return
+        # One buffer is one TLS record.
+        self.verify_open()
+        self.transport.writelines([message := head + body])
+        self.limits.link.charge_bytes(len(message))
+        if self._is_writing_paused:
+            self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)
+            await self._wait_for_peer()
+            self.deadline = math.inf
 
     async def send_body(self, data: Buffer, head: bytes = b"") -> None:
         """Send `data` at the client's pace. A client below the minimum rate is disconnected."""
@@ -294,8 +293,7 @@ class ClientConnection(HttpStream):
 
     def _get_flow(self) -> Flow:
         if self._flow is None:
-            if self.is_closing():
-                raise ConnectionResetError("the peer closed the connection")
+            self.verify_open()
             tcp_socket = self.transport.get_extra_info("socket")
             limit_unsent_bytes(tcp_socket, MAX_PACED_UNSENT_BYTES)
             self._flow = Flow(self.address, tcp_socket)
@@ -307,11 +305,11 @@ class ClientConnection(HttpStream):
             await self._handle_request(self)
         except ConnectionError:
             self.abort()
-        self._task = None
+        self._task, self.is_busy = None, False
         if self._flow:
             self.limits.link.refund_credit(self._flow)
         if self.is_reusable:
-            self.target, self.has_sent_head = b"", False
+            self.has_sent_head = False
             self.expect_message()
             self.deadline = self.loop.time() + self.limits.settings.idle_timeout_ms / 1000
             self.limits.add_idle_connection(self)
@@ -352,7 +350,7 @@ class ClientConnection(HttpStream):
 
     def _release_if_unused(self) -> None:
         # An abandoned long poll keeps its slot, or a client could leave any number behind.
-        if self.is_closed and self._task is None and self in self.limits.connections:
+        if self.is_closed and not self.is_busy and self in self.limits.connections:
             self.limits.connections.remove(self)
             self.limits.remove_idle_connection(self)
             self._permit.release()

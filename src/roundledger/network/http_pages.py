@@ -1,6 +1,7 @@
 """Responses that are in memory as a whole: their encoding, and the limits on it."""
 
 import time
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from http import HTTPStatus
 
@@ -16,6 +17,7 @@ from roundledger.network.http_stream import format_headers
 from roundledger.protocol.encoding import convert_to_json, encode
 from roundledger.protocol.rpc import Priority
 
+_MESSAGEPACK_BYTES = MESSAGEPACK_TYPE.encode()
 _MESSAGEPACK_HEADERS = format_headers(
     {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
 )
@@ -53,7 +55,7 @@ class ReplyEncoder:
 
 
 def _accepts_messagepack(connection: ClientConnection) -> bool:
-    return MESSAGEPACK_TYPE in connection.get_header(b"accept")
+    return _MESSAGEPACK_BYTES in connection.headers.get(b"accept", b"")
 
 
 def _encode_read_reply(connection: ClientConnection, reply: object) -> Page:
@@ -75,7 +77,13 @@ def encode_reply(connection: ClientConnection, reply: object) -> Page:
     return Page(msgspec.json.encode(convert_to_json(reply)) + b"\n", _JSON_HEADERS)
 
 
-async def send_page(connection: ClientConnection, page: Page) -> None:
+def send_page(connection: ClientConnection, page: Page) -> Awaitable[None]:
+    if len(page.body) <= BUFFER_BYTES:
+        return connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
+    return _send_counted_page(connection, page)
+
+
+async def _send_counted_page(connection: ClientConnection, page: Page) -> None:
     limits, address, body_bytes = connection.limits, connection.address, len(page.body)
     share, limit_name = connection.traffic_class.download_share, "max_download_bytes"
     reserve = connection.traffic_class.reply_reserve
@@ -84,16 +92,14 @@ async def send_page(connection: ClientConnection, page: Page) -> None:
         reserve = limits.small_reply_reserve
     elif connection.priority is Priority.STATUS:
         connection.priority = Priority.BULK
-    is_counted = body_bytes > BUFFER_BYTES
-    if is_counted and share.is_nearly_full():
+    if share.is_nearly_full():
         with reserve.hold_bytes(body_bytes, connection.abort):
             await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
         return
     # The page is already in memory, so waiting for room would not bound anything.
-    if is_counted and not share.try_acquire(address, body_bytes):
+    if not share.try_acquire(address, body_bytes):
         raise limits.build_limit_error(address, limit_name)
     try:
         await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
     finally:
-        if is_counted:
-            share.release(address, body_bytes)
+        share.release(address, body_bytes)

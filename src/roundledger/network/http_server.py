@@ -20,7 +20,6 @@ from roundledger.network.http_connections import (
     SMALL_BODY_BYTES,
     ClientConnection,
     ClientLimits,
-    TrafficClass,
 )
 from roundledger.network.http_mapping import (
     CREDENTIAL_HEADER,
@@ -61,7 +60,7 @@ CACHED_TARGET_COUNT = 512
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 _CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
 _VERSION_HEADER_KEY = VERSION_HEADER.lower().encode()
-_VERSION_TEXT = str(PROTOCOL_VERSION)
+_VERSION_BYTES = b"%d" % PROTOCOL_VERSION
 
 _Handler = Callable[[ClientConnection], Awaitable[None]]
 # Takes a request's path and query parameters.
@@ -80,7 +79,7 @@ def _is_unversioned_release(connection: ClientConnection) -> bool:
 
 def _verify_version(connection: ClientConnection, *, is_required: bool) -> None:
     text = connection.get_header(_VERSION_HEADER_KEY)
-    if text != _VERSION_TEXT and (text or is_required):
+    if text != str(PROTOCOL_VERSION) and (text or is_required):
         version = int(text) if re.fullmatch("[0-9]{1,9}", text) else UNNAMED_PROTOCOL_VERSION
         raise InvalidRequestError(describe_protocol_mismatch("the server", "the client", version))
 
@@ -100,6 +99,7 @@ class HttpServer:
         """
         self._service = service
         self._run_id_hex = run_id and run_id.hex()
+        self._usual_run_headers = None, (self._run_id_hex or "").encode()
         self._limits = ClientLimits(settings, link or LinkScheduler(settings.link_bytes_per_second))
         self.listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
@@ -118,6 +118,7 @@ class HttpServer:
         for endpoint in list_public_endpoints():
             if route := endpoint.route:
                 self._public_routes.add_route(route.method, route.path, route)
+        self._is_round_traffic = lru_cache(CACHED_TARGET_COUNT)(self._classify_target)
         self._get_handler = lru_cache(CACHED_TARGET_COUNT)(self._parse_target)
         for binding in service.bindings.values():
             if route := binding.endpoint.route:
@@ -184,25 +185,29 @@ class HttpServer:
         }
 
     async def _handle_request(self, connection: ClientConnection) -> None:
-        limits = self._limits
+        limits, address, headers = self._limits, connection.address, connection.headers
         limits.counters["requests"] += 1
-        caller_address.set(connection.address)
+        caller_address.set(address)
         if self.surplus_connection_count:
             self.surplus_connection_count -= 1
             connection.is_reusable = False
-        connection.traffic_class = self._classify_request(connection)
-        is_round_traffic = connection.traffic_class is limits.round_traffic
-        connection.priority = Priority.ROUND if is_round_traffic else Priority.STATUS
+        if self._is_round_traffic(connection.method, connection.target):
+            limits.counters["round_requests"] += 1
+            connection.traffic_class, connection.priority = limits.round_traffic, Priority.ROUND
+        else:
+            connection.traffic_class, connection.priority = limits.reader_traffic, Priority.STATUS
         scheduler = connection.traffic_class.scheduler
         try:
-            if not limits.request_share.try_acquire(connection.address):
-                await limits.wait_for_rate(connection.address)
-            if not scheduler.try_start_turn(connection.address):
-                await scheduler.wait_for_turn(connection.address)
+            if not limits.request_share.try_acquire(address):
+                await limits.wait_for_rate(address)
+            if not scheduler.try_start_turn(address):
+                await scheduler.wait_for_turn(address)
             if connection.parse_error is not None:
                 raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
-            self._verify_run(connection)
-            _verify_version(connection, is_required=_is_unversioned_release(connection))
+            if headers.get(_RUN_HEADER_KEY) not in self._usual_run_headers:
+                self._verify_run(connection)
+            if headers.get(_VERSION_HEADER_KEY) != _VERSION_BYTES:
+                _verify_version(connection, is_required=_is_unversioned_release(connection))
             await self._get_handler(connection.method, connection.target)(connection)
         except RequestError as error:
             await self._send_error(connection, error)
@@ -221,16 +226,12 @@ class HttpServer:
                 f"this node serves run {self._run_id_hex}, not run {requested_hex!r:.80}"
             )
 
-    def _classify_request(self, connection: ClientConnection) -> TrafficClass:
+    def _classify_target(self, method: bytes, target: bytes) -> bool:
         """This precedes the turn, so it neither unquotes the path nor parses the query."""
-        is_post, path = connection.method == b"POST", connection.target.partition(b"?")[0]
-        route = self._reclassified_routes.find_route(
-            "POST" if is_post else "GET", path.decode("latin-1")
+        is_post, path = method == b"POST", target.decode("latin-1").partition("?")[0]
+        return is_post != bool(
+            self._reclassified_routes.find_route("POST" if is_post else "GET", path)
         )
-        if is_post != bool(route):
-            self._limits.counters["round_requests"] += 1
-            return self._limits.round_traffic
-        return self._limits.reader_traffic
 
     def _parse_target(self, request_method: bytes, target: bytes) -> _Handler:
         method = "GET" if request_method == b"HEAD" else request_method.decode()
@@ -293,12 +294,12 @@ class HttpServer:
 
     async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
         limits, endpoint = self._limits, binding.endpoint
-        if endpoint.route and endpoint.route.needs_version:
-            _verify_version(connection, is_required=True)
-        if b"content-length" not in connection.headers:
+        if connection.headers.get(_VERSION_HEADER_KEY) != _VERSION_BYTES and endpoint.route:
+            _verify_version(connection, is_required=endpoint.route.needs_version)
+        if (length_text := connection.headers.get(b"content-length")) is None:
             raise InvalidRequestError("a POST request needs a Content-Length header")
         # llhttp has checked that it is a 64-bit number, but it allows any number of leading zeros.
-        body_bytes = int(connection.get_header(b"content-length")[-20:])
+        body_bytes = int(length_text.strip()[-20:])
         if body_bytes > binding.max_request_bytes:
             raise TooLargeError(
                 f"the body has {body_bytes} bytes; the limit of {endpoint.name} "
@@ -309,16 +310,17 @@ class HttpServer:
             share, limit_name = limits.small_body_share, "max_small_body_bytes"
         is_counted = body_bytes > BUFFER_BYTES
         holder = connection.address
-        if is_counted and not share.has_capacity(holder):
-            holder = self._identify_sender(connection)
-        if is_counted and not await share.acquire(
-            holder, body_bytes, timeout_ms=limits.settings.stall_timeout_ms
-        ):
-            raise limits.build_limit_error(connection.address, limit_name)
+        if is_counted and not share.try_acquire(holder, body_bytes):
+            holder, timeout_ms = self._identify_sender(connection), limits.settings.stall_timeout_ms
+            if not await share.acquire(holder, body_bytes, timeout_ms=timeout_ms):
+                raise limits.build_limit_error(connection.address, limit_name)
         try:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
-            request = await self._read_request(connection, body_bytes, endpoint.request_type)
+            if connection.is_complete and not is_counted:
+                request = decode(connection.take_body(), endpoint.request_type)
+            else:
+                request = await self._read_request(connection, body_bytes, endpoint.request_type)
             page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:

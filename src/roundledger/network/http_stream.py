@@ -6,7 +6,9 @@ journal/http-engine.md for why there is no framework in between.
 
 import asyncio
 import ctypes
+import re
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from typing import cast
 
@@ -17,6 +19,8 @@ from roundledger.protocol.encoding import Buffer
 MAX_HEAD_BYTES = 16 * 1024
 MAX_HEADER_COUNT = 64
 WRITE_CHUNK_BYTES = 256 * 1024
+_LONG_HEAD_MESSAGE = f"the head exceeds {MAX_HEAD_BYTES} bytes"
+_ABSOLUTE_FORM_PREFIX = re.compile(rb"^https?://[^/?]*/?", re.IGNORECASE)
 
 _allocate_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
     ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
@@ -47,17 +51,19 @@ class _ReceiveBuffer(threading.local):
 receive_buffer = _ReceiveBuffer()
 
 
-class HttpStream(asyncio.BufferedProtocol):
+class HttpStream(asyncio.BufferedProtocol, ABC):
     """Pipelining is not supported: a second message that arrives early ends the keep-alive."""
 
     def __init__(self, buffer_bytes: int) -> None:
         """`buffer_bytes` bounds the input that is read ahead, and the output left by a write."""
         self._buffer_bytes = buffer_bytes
+        self._read_view = receive_buffer.view[: 2 * buffer_bytes]
         self.loop = asyncio.get_running_loop()
         self.parser = httptools.HttpRequestParser(self)
         # Another message may follow the current one.
         self.is_reusable = True
         self.is_discarding_input = False
+        self.method = b""
         self.parse_error: str | None = None
         self.is_closed = self._is_reading_paused = self._is_writing_paused = False
         self._waiter: asyncio.Future[None] | None = None
@@ -69,8 +75,10 @@ class HttpStream(asyncio.BufferedProtocol):
         self.headers: dict[bytes, bytes] = {}
         self.has_head = self.is_complete = False
         self._chunks: list[bytes] = []
-        self._bytes_since_body = self._head_bytes = self._header_count = self._buffered_bytes = 0
-        self._resume_reading()
+        self.target = b""
+        self._bytes_since_body = self._header_count = self._buffered_bytes = 0
+        if self._is_reading_paused:
+            self._resume_reading()
 
     def is_closing(self) -> bool:
         return self.is_closed or self.transport.is_closing()
@@ -79,15 +87,22 @@ class HttpStream(asyncio.BufferedProtocol):
         value = self.headers.get(lowercase_name)
         return default if value is None else value.decode("latin-1").strip()
 
+    def take_body(self) -> bytes:
+        """Return the part of the body that the parser has seen."""
+        chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
+        if self._is_reading_paused:
+            self._resume_reading()
+        return b"".join(chunks)
+
     async def write_buffers(self, *buffers: Buffer) -> None:
         """Write `buffers`, and wait while the peer is behind."""
-        if not self.is_closing():
-            self.transport.writelines([buffer for buffer in buffers if buffer])
-            while self._is_writing_paused and not self.is_closed:
-                await self._wait_for_event()
-            if not self._is_writing_paused:
-                return
-        raise ConnectionResetError("the peer closed the connection")
+        self.verify_open()
+        self.transport.writelines([buffer for buffer in buffers if buffer])
+        await self._wait_for_peer()
+
+    def verify_open(self) -> None:
+        if self.is_closed or self.transport.is_closing():
+            raise ConnectionResetError("the peer closed the connection")
 
     def discard_input(self) -> None:
         """Keep reading, because closing with unread input would destroy the output in flight."""
@@ -113,19 +128,19 @@ class HttpStream(asyncio.BufferedProtocol):
         self._notify_waiter()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return receive_buffer.view[: 2 * self._buffer_bytes]
+        return self._read_view
 
-    def buffer_updated(self, nbytes: int) -> None:
-        self.data_received(receive_buffer.view[:nbytes])
-
+    @abstractmethod
     def data_received(self, data: Buffer) -> None:
-        if self.is_discarding_input or self.is_closed:
-            return
+        """Take input that is not in the buffer of `get_buffer`."""
+
+    def _parse_input(self, data: Buffer) -> None:
         try:
             # The parser buffers an unfinished header or trailer without calling back.
             self._bytes_since_body += len(data)
             self.parser.feed_data(data)
-            self._check_head_size(self._bytes_since_body)
+            if self._bytes_since_body > MAX_HEAD_BYTES:
+                raise MalformedHttpError(_LONG_HEAD_MESSAGE)
         except (
             httptools.HttpParserError,
             httptools.HttpParserUpgrade,
@@ -137,7 +152,6 @@ class HttpStream(asyncio.BufferedProtocol):
             self.discard_input()
         if self._buffered_bytes > self._buffer_bytes and not self.is_complete:
             self._pause_reading()
-        self._notify_waiter()
 
     # Called by the parser.
 
@@ -145,18 +159,33 @@ class HttpStream(asyncio.BufferedProtocol):
         if self.has_head:
             raise MalformedHttpError("a message arrived before the previous one was handled")
 
+    def on_url(self, part: bytes) -> None:
+        self.method = self.parser.get_method()
+        self.target += part
+
     def on_header(self, name: bytes, value: bytes) -> None:
-        self.count_head_bytes(len(name) + len(value))
+        self.headers[name.lower()] = value
         self._header_count += 1
         if self._header_count > MAX_HEADER_COUNT:
             raise MalformedHttpError(f"more than {MAX_HEADER_COUNT} headers")
-        if not self.has_head:  # A trailer must not replace a header.
-            self.headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
+        parser, headers = self.parser, self.headers
+        # The first count includes the part of the body that arrived with the head.
+        if self._bytes_since_body > MAX_HEAD_BYTES and (
+            sum(map(len, [self.target, *headers, *headers.values()])) > MAX_HEAD_BYTES
+        ):
+            raise MalformedHttpError(_LONG_HEAD_MESSAGE)
+        # Refused before the parser reaches the body, where every tiny chunk costs a callback.
+        if b"transfer-encoding" in headers:
+            raise MalformedHttpError("Transfer-Encoding is not supported; send Content-Length")
+        # httptools would skip such a body and report the request as complete.
+        if parser.should_upgrade() and self.get_header(b"content-length").strip("0"):
+            raise MalformedHttpError("a request with a body cannot ask for an Upgrade")
+        if not self.target.startswith(b"/"):
+            self.target = _ABSOLUTE_FORM_PREFIX.sub(b"/", self.target)
         self.has_head = True
         # An HTTP/1.0 peer keeps a connection only if our messages confirm it, which they do not.
-        parser = self.parser
         self.is_reusable = parser.should_keep_alive() and parser.get_http_version() == "1.1"
 
     def on_body(self, chunk: bytes) -> None:
@@ -166,19 +195,6 @@ class HttpStream(asyncio.BufferedProtocol):
 
     def on_message_complete(self) -> None:
         self.is_complete = True
-
-    def count_head_bytes(self, byte_count: int) -> None:
-        self._head_bytes += byte_count
-        self._check_head_size(self._head_bytes)
-
-    def _check_head_size(self, byte_count: int) -> None:
-        if byte_count > MAX_HEAD_BYTES:
-            raise MalformedHttpError(f"the head exceeds {MAX_HEAD_BYTES} bytes")
-
-    def _take_chunks(self) -> list[bytes]:
-        chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
-        self._resume_reading()
-        return chunks
 
     def _check_input(self) -> None:
         if self.parse_error is not None:
@@ -195,6 +211,12 @@ class HttpStream(asyncio.BufferedProtocol):
         if self._is_reading_paused and not self.is_closing():
             self._is_reading_paused = False
             self.transport.resume_reading()
+
+    async def _wait_for_peer(self) -> None:
+        while self._is_writing_paused:
+            if self.is_closed:
+                raise ConnectionResetError("the peer closed the connection")
+            await self._wait_for_event()
 
     def _wait_for_event(self) -> asyncio.Future[None]:
         self._waiter = self.loop.create_future()

@@ -153,7 +153,9 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         return self._transport.get_extra_info(name, default)
 
     def _send_output(self) -> None:
-        self._transport.write(self._outgoing.read())
+        ciphertext = self._outgoing.read()
+        if not self.is_closing():  # uvloop would raise, and log a traceback.
+            self._transport.write(ciphertext)
 
     def _advance_handshake(self) -> None:
         """Raise `SSLWantReadError` unless the input so far completes the handshake."""
