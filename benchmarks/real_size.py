@@ -153,6 +153,7 @@ def main() -> None:
         case "servers":
             uvloop.run(run_servers(RunDirectory(path), options.machine))
         case "hosts":
+            compile_kernels([LARGE_MODEL_CODEC])
             uvloop.run(wait_for_servers(RunDirectory(path)))
             share = slice(options.share[0], None, options.share[1])
             record = uvloop.run(run_hosts(path, share, options.host_processes))

@@ -28,3 +28,8 @@ Page faults, the first guess, are negligible: about 1,300 per second.
 
 The arithmetic, hashes and ciphers that the job needs are a third of an aggregator's time. The interpreter and thread switches are the gap: an aggregator's event loop
 was switched out 390 times a second, and its threads about 700 times.
+
+## After fewer wake-ups
+
+Loopback has no cost per wake-up that would show the gain. So, on the same kind of machine: what do the changes save, and does a server with one
+core and 4 GiB carry the same share? The full size on 24 cores needs that.
