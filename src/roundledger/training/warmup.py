@@ -21,6 +21,7 @@ from roundledger.training.hash_tree import HashTree
 from roundledger.training.leverage import measure_leverages
 from roundledger.training.registry import build_recipe, run_self_test
 from roundledger.training.screens import StatisticsCollector
+from roundledger.training.sum_coding import decode_sum, encode_sum
 
 ALL_CODECS = (
     CodecSpec(),
@@ -62,6 +63,7 @@ def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
     stripe_sum.add_payloads([payload] * update_count)
     state = StripeState.from_weights(recipe, codec.decode(payload, _PARAMETER_COUNT))
     advance_stripe(recipe, state, stripe_sum)
+    decode_sum(recipe, 0, encode_sum(stripe_sum), update_count)
     measure_leverages(recipe, state, [payload], stripe_sum)
     StatisticsCollector(recipe, 0, stripe_sum, state, sketch_seed=b"").add_payloads([0], [payload])
 
