@@ -1,18 +1,25 @@
-"""Time a GPU's start and a `llama` contribution, beside Transformers with bfloat16 autocast.
+"""Measure a GPU against the targets for a `llama` host: memory, start, fixed cost and speed.
 
-The baseline runs eagerly, with SDPA, clipping and fused Adam. Exact steps include their digests.
+A small card is imitated by a limit on PyTorch's memory. The baseline is Transformers with bfloat16
+autocast, run eagerly with SDPA, clipping and fused Adam. Exact steps include their digests.
 """
 
 import argparse
+import multiprocessing
+import os
 import resource
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+import psutil
 import torch
-from transformers import LlamaConfig, LlamaForCausalLM
 
 from benchmarks.llama_models import RANDOM_TOKENS, SHAPES, create_program
 from benchmarks.reporting import create_parser, measure_seconds, print_progress, print_result
@@ -26,6 +33,7 @@ from roundledger.training.execution import (
 )
 from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.model import BETA1, BETA2
+from roundledger.training.llama.placement import Placement, format_device
 from roundledger.training.llama.program import LlamaProgram
 from roundledger.training.registry import build_initial_weights
 from roundledger.training.self_test import verify_program
@@ -33,6 +41,8 @@ from roundledger.training.step_trace import StepTrace
 from roundledger.training.weights import Weights
 
 GIB = 2**30
+# What an 8 GB card has free.
+SMALL_CARD_GIB = 7
 
 
 def time_exact_steps(program: LlamaProgram, weights: Weights) -> list[float]:
@@ -41,7 +51,9 @@ def time_exact_steps(program: LlamaProgram, weights: Weights) -> list[float]:
     return [time.perf_counter(), *(time.perf_counter() for _ in computation), time.perf_counter()]
 
 
-def time_baseline_steps(dimensions: Dimensions) -> list[float]:
+def time_baseline_steps(dimensions: Dimensions, device: str) -> list[float]:
+    from transformers import LlamaConfig, LlamaForCausalLM  # Its import is no part of a start.
+
     configuration = LlamaConfig(
         vocab_size=dimensions.vocabulary_size,
         hidden_size=dimensions.width,
@@ -53,77 +65,129 @@ def time_baseline_steps(dimensions: Dimensions) -> list[float]:
         tie_word_embeddings=bool(dimensions.is_head_tied),
         use_cache=False,
     )
-    with torch.device("cuda"):
+    with torch.device(device):
         model = LlamaForCausalLM(configuration)
     parameters, shape = list(model.parameters()), (dimensions.batch_size, dimensions.context_length)
     optimizer = torch.optim.Adam(parameters, dimensions.learning_rate, (BETA1, BETA2), fused=True)
     times = [time.perf_counter()]
     for _ in range(dimensions.local_steps):
-        tokens = torch.randint(dimensions.vocabulary_size, shape, device="cuda")
-        with torch.autocast("cuda", torch.bfloat16):
+        tokens = torch.randint(dimensions.vocabulary_size, shape, device=device)
+        with torch.autocast(device, torch.bfloat16):
             loss = model(tokens, labels=tokens).loss
         loss.backward()
         torch.nn.utils.clip_grad_norm_(parameters, 1.0)
         optimizer.step()
         optimizer.zero_grad()
-        torch.cuda.synchronize()
+        torch.get_device_module(device).synchronize()
         times.append(time.perf_counter())
     return times
 
 
-def measure_start(program: LlamaProgram) -> dict:
-    """Run what `join` runs before its download. Empty Triton's cache for a first start."""
-    tests = {
-        "small_model_and_layer_seconds": partial(verify_program, program, None),
-        "whole_steps_seconds": partial(compute_test_digests, program, program.device),
-    }
-    return {name: measure_seconds(test) for name, test in tests.items()} | read_peak_memory()
-
-
 def read_peak_memory() -> dict[str, float]:
     return {
-        "allocated_gib": torch.cuda.max_memory_allocated() / GIB,
-        "reserved_gib": torch.cuda.max_memory_reserved() / GIB,
+        "gpu_gib": torch.cuda.max_memory_reserved() / GIB,
         "host_gib": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / GIB,
     }
 
 
-def measure_dispute(program: LlamaProgram) -> dict:
+def summarize_times(times: list[float], dimensions: Dimensions) -> dict[str, float]:
+    """The first step also loads the weights, which is part of the fixed cost."""
+    step_seconds = statistics.median(np.diff(times)[1 : dimensions.local_steps].tolist())
+    return {
+        "fixed_seconds": times[-1] - times[0] - dimensions.local_steps * step_seconds,
+        "tokens_per_second": dimensions.token_count / step_seconds,
+    }
+
+
+def create_variant(options: argparse.Namespace, device: str) -> LlamaProgram:
+    sizes = {name: getattr(options, name) for name in ("batch_size", "context_length")}
+    program = create_program(
+        options.shape, device, is_balanced=True, local_steps=options.steps, **sizes
+    )
+    program.fit_memory()
+    return program
+
+
+def measure_host(options: argparse.Namespace, is_small_card: bool, repeat_count: int) -> dict:
+    """Do what `join` does but for its download, in a new process, and repeat the contribution."""
+    device = (
+        format_device(options.device, Placement.TWO_PASSES) if is_small_card else options.device
+    )
+    program = create_variant(options, device)
+    if is_small_card and program.device.startswith("cuda"):
+        total_bytes = torch.cuda.get_device_properties(0).total_memory
+        torch.cuda.set_per_process_memory_fraction(min(1.0, SMALL_CARD_GIB * GIB / total_bytes))
+    verify_program(program, None)
+    digests = compute_test_digests(program, program.device)
+    # A host holds an earlier version of the weights for its audits.
+    weights, _earlier_weights = (build_initial_weights(program) for _ in range(2))
+    runs = [time_exact_steps(program, weights)]
+    start_seconds = time.time() - psutil.Process().create_time()
+    runs += [time_exact_steps(program, weights) for _ in range(repeat_count)]
+    result = {"device": program.device, "digests": digests, "start_seconds": start_seconds}
+    result |= summarize_times(runs[-1], program.dimensions) | read_peak_memory()
+    if is_small_card:
+        result |= measure_dispute(program, weights) | {"gpu_gib": read_peak_memory()["gpu_gib"]}
+    print_progress(f"{program.device}: first contribution after {start_seconds:.0f} s")
+    return result
+
+
+def measure_dispute(program: LlamaProgram, weights: Weights) -> dict:
     """Trace the second step as a party does, with its files in the temporary directory."""
-    weights, files = build_initial_weights(program), TraceFiles(Path(tempfile.gettempdir()))
+    files = TraceFiles(Path(tempfile.gettempdir()))
     inputs = program, Slot(1, weights.digest, 0), weights, RANDOM_TOKENS
     expected, trace = execute_contribution(*inputs), StepTrace(*inputs, 1, files.store_value)
-    torch.cuda.empty_cache()
-    torch.cuda.reset_peak_memory_stats()
     seconds = measure_seconds(lambda: run_to_completion(trace.run_steps()))
     is_equal = trace.compute_state_digest(program.count_operations(1)) == expected.step_digests[1]
-    reserved_gib = read_peak_memory()["reserved_gib"]
-    return {"seconds": seconds, "equals_fused_step": is_equal, "reserved_gib": reserved_gib}
+    return {"dispute_seconds": seconds, "is_dispute_equal": is_equal}
 
 
-def measure_speed(program: LlamaProgram, options: argparse.Namespace) -> dict:
-    variants = {"exact": partial(time_exact_steps, program, build_initial_weights(program))}
-    if options.baseline:
-        variants["baseline"] = partial(time_baseline_steps, program.dimensions)
-    runs = {name: [] for name in variants}
+def compare_speeds(options: argparse.Namespace) -> dict[str, list[float]]:
+    """Return the tokens per second of alternating runs. A small card has none of the baseline."""
+    program = create_variant(options, options.device)
+    variants = {
+        "exact": partial(time_exact_steps, program, build_initial_weights(program)),
+        "baseline": partial(time_baseline_steps, program.dimensions, options.device),
+    }
+    speeds = {name: [] for name in variants}
     for name in [*variants] * options.repeats:
         torch.cuda.empty_cache()
-        torch.cuda.reset_peak_memory_stats()
-        times = variants[name]()
-        step_seconds = statistics.median(
-            times[index + 1] - times[index] for index in range(1, options.steps)
-        )
-        total_seconds = times[-1] - times[0]
-        runs[name].append(
-            {
-                "step_ms": 1000 * step_seconds,
-                "fixed_seconds": total_seconds - options.steps * step_seconds,
-                "tokens_per_second": program.dimensions.token_count / step_seconds,
-                **read_peak_memory(),
-            }
-        )
-        print_progress(f"{name}: {runs[name][-1]}")
-    return runs
+        with suppress(torch.OutOfMemoryError):
+            summary = summarize_times(variants[name](), program.dimensions)
+            speeds[name].append(summary["tokens_per_second"])
+    return speeds
+
+
+def run_in_process(function: Callable[..., dict], *arguments: object) -> dict:
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        return pool.submit(function, *arguments).result()
+
+
+def build_report(cold: dict, cached: dict, small: dict, speeds: dict[str, list[float]]) -> dict:
+    """Return each target with its measurement. `is_met` is None if this card cannot tell."""
+    limits = {
+        "small_card_gpu_gib": (small["gpu_gib"], SMALL_CARD_GIB),
+        "small_card_host_gib": (small["host_gib"], 22),
+        "host_gib": (cached["host_gib"], 14),
+        "cold_start_seconds": (cold["start_seconds"], 180),
+        "cached_start_seconds": (cached["start_seconds"], 60),
+        "fixed_seconds": (cached["fixed_seconds"], 1),
+    }
+    report = {
+        name: {"measured": value, "target": limit, "is_met": value <= limit}
+        for name, (value, limit) in limits.items()
+    }
+    exact, baseline = (statistics.median(items) if items else None for items in speeds.values())
+    is_met = exact >= baseline if exact and baseline else None
+    report["tokens_per_second"] = {"measured": exact, "target": baseline, "is_met": is_met}
+    is_equal = cold["digests"] == cached["digests"] == small["digests"]
+    report["equal_digests"] = {"is_met": is_equal and small["is_dispute_equal"]}
+    return report | {
+        "device": cached["device"],
+        "runs": speeds,
+        "small_card_tokens_per_second": small["tokens_per_second"],
+        "dispute_seconds": small["dispute_seconds"],
+    }
 
 
 def main() -> None:
@@ -131,32 +195,17 @@ def main() -> None:
     parser.add_argument("--shape", choices=SHAPES, default="1.2b", help="the model")
     parser.add_argument("--batch-size", type=int, default=4, help="windows per step")
     parser.add_argument("--context-length", type=int, default=1024, help="tokens per window")
-    parser.add_argument("--steps", type=int, default=8, help="local steps, at least 2")
-    parser.add_argument("--repeats", type=int, default=3, help="timed runs of each variant")
-    parser.add_argument("--device", default="cuda", help="such as cuda/two-passes")
-    parser.add_argument("--memory-gib", type=float, help="limit PyTorch's GPU memory")
-    parser.add_argument("--baseline", action="store_true", help="also time Transformers")
-    parser.add_argument("--dispute", action="store_true", help="also trace one step")
+    parser.add_argument("--steps", type=int, default=4, help="local steps, at least 2")
+    parser.add_argument("--repeats", type=int, default=3, help="timed runs beside Transformers")
+    parser.add_argument("--device", choices=("cuda", "cpu"), default="cuda", help="cpu tests it")
     options = parser.parse_args()
-    if options.memory_gib:
-        total_bytes = torch.cuda.get_device_properties(0).total_memory
-        torch.cuda.set_per_process_memory_fraction(options.memory_gib * GIB / total_bytes)
-    program = create_program(
-        options.shape,
-        options.device,
-        is_balanced=True,
-        batch_size=options.batch_size,
-        context_length=options.context_length,
-        local_steps=options.steps,
-    )
-    program.fit_memory()
-    start = measure_start(program)
-    print_progress(f"start on {program.device}: {start}")
-    result = {"gpu": torch.cuda.get_device_name(), "device": program.device, "start": start}
-    result |= measure_speed(program, options)
-    if options.dispute:
-        result["dispute"] = measure_dispute(program)
-    print_result(result, options.json)
+    with tempfile.TemporaryDirectory() as directory:
+        os.environ["TRITON_CACHE_DIR"] = directory
+        hosts = [
+            run_in_process(measure_host, options, *arguments)
+            for arguments in ((False, 0), (False, 1), (True, 1))
+        ]
+        print_result(build_report(*hosts, run_in_process(compare_speeds, options)), options.json)
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ The run-time stride makes those kernels' binaries up to 18% larger, without spil
 
 ## Missed: 22 GiB for the host of an 8 GB card
 
-It needs 26.0: 14.6 pinned, 9.2 for two versions of the weights, and 2.2 for the process. The target assumes one version.
+It needs 26.0: 14.6 pinned, 9.2 for two versions of the weights, and 2.2 for the process. The target assumes one version. The second option below was [built later](low-memory-step.md#two-passes-instead-of-a-stored-gradient).
 
 | Option | Why not |
 |---|---|
