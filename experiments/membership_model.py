@@ -8,6 +8,16 @@ removed ones keep running. See journal/membership-changes.md. Each rule adds to 
   floor    Outside its data directory, each replica stores the number of a committed change, and
            ignores logs without it. A change is complete once a majority of the previous members
            has stored its number. Until then, no other begins, and the smaller fault budget holds.
+  direct   What the product does: floors without staging. A replica takes its floor only from its
+           own commits, and a majority of the present members completes a change. There are two to
+           six members, the owner declares replicas lost, and machines are replaced from the owner's
+           copy of their directories, which gets a floor only once its change is complete. A
+           removal that any leader has appended is the next change.
+
+Two unsafe variants of `direct`:
+
+  stale      The owner's copy never gets a floor.
+  withdrawn  A removal that did not commit is forgotten.
 """
 
 import argparse
@@ -15,10 +25,9 @@ import random
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-RULES = ("raft", "staged", "floor")
+RULES = ("raft", "staged", "floor", "direct", "stale", "withdrawn")
 INITIAL_MEMBERS = frozenset(range(3))
 MACHINE_COUNT = 8
-MEMBER_COUNTS = range(3, 6)
 STEP_COUNT = 6_000
 CHANGE_KINDS = ("add", "remove")
 
@@ -55,6 +64,8 @@ class Replica:
     is_active: bool = True
     has_lost_state: bool = False
     floor: int = 0
+    # The indexes that the owner has declared lost, and the nonces of the processes at that time.
+    declaration: tuple[frozenset[int], tuple[int, ...]] | None = None
     votes: dict[int, Voter] = field(default_factory=dict)
     acknowledgements: dict[int, tuple[int, Voter]] = field(default_factory=dict)
     disk_images: list[Any] = field(default_factory=lambda: [(0, None, ())])
@@ -86,7 +97,12 @@ def get_position(log: Log) -> tuple[int, int]:
 
 class Model:
     def __init__(self, rule: str, seed: int) -> None:
-        self.is_staged, self.has_floors = rule != "raft", rule == "floor"
+        self.is_staged, self.has_floors = rule in ("staged", "floor"), rule not in RULES[:2]
+        self.is_direct, self.updates_copies = rule in RULES[3:], rule != "stale"
+        self.member_counts = range(2, 7) if self.is_direct else range(3, 6)
+        self.complete_number = 0
+        # The members after the latest removal that was appended, and the number of that change.
+        self.removal, self.keeps_removals = (INITIAL_MEMBERS, 0), rule in ("direct", "stale")
         self.random = random.Random(seed)
         self.replicas = [Replica(index) for index in range(MACHINE_COUNT)]
         self.messages: list[tuple[Any, ...]] = []
@@ -108,8 +124,15 @@ class Model:
         members = list_configurations(log)[-1]
         return {i for i in members if find_latest_entry(log, i).kind not in excused_kinds}
 
-    def has_quorum(self, log: Log, voters: list[Voter]) -> bool:
+    def has_quorum(self, replica: Replica, voters: list[Voter]) -> bool:
+        log = replica.log
         members = list_configurations(log)[-1]
+        if replica.declaration:
+            lost, nonces = replica.declaration
+            survivors = self.list_cold_quorum(log) - lost
+            named = {index for index, nonce, _ in voters if nonces[index] == nonce}
+            if len(survivors) > len(members) // 2 and survivors <= named:
+                return True
         active_count = sum(
             voter.is_active
             and find_latest_entry(log, voter.replica_index)[1:] == ("rejoin", *voter[:2])
@@ -124,13 +147,16 @@ class Model:
         configurations = list_configurations(self.committed)
         proposed = [list_configurations(replica.log) for replica in self.replicas]
         pending = [item[-1] for item in proposed if len(item) > len(configurations)]
+        pending += [self.removal[0]] * (self.removal[1] >= len(configurations))
         return pending + configurations[-1 if self.is_change_complete() else -2 :]
 
     def is_change_complete(self) -> bool:
         if not (self.has_floors and (number := count_changes(self.committed))):
             return True
-        previous = list_configurations(self.committed)[-2]
-        return sum(self.replicas[i].floor >= number for i in previous) > len(previous) // 2
+        members = list_configurations(self.committed)[-1 if self.is_direct else -2]
+        if sum(self.replicas[i].floor >= number for i in members) > len(members) // 2:
+            self.complete_number = number
+        return self.complete_number == number
 
     def is_within_budget(self, configurations: list[frozenset[int]], extra: int | None) -> bool:
         lost = {replica.index for replica in self.replicas if replica.has_lost_state} | {extra}
@@ -159,7 +185,8 @@ class Model:
     def can_excuse(self, log: Log, member_count: int, extra_count: int) -> bool:
         """A cold quorum must remain a majority."""
         members = list_configurations(log)[-1]
-        joined_count = sum(find_latest_entry(log, i).kind == "rejoin" for i in members)
+        joined_kinds = ("rejoin", "add") if self.is_direct else ("rejoin",)
+        joined_count = sum(find_latest_entry(log, i).kind in joined_kinds for i in members)
         return joined_count - extra_count > member_count // 2
 
     def suspend_replica(self, leader: Replica, index: int) -> None:
@@ -176,19 +203,25 @@ class Model:
         members = list_configurations(log)[-1]
         is_adding = self.random.random() < 0.5 and self.next_index < MACHINE_COUNT
         index = self.next_index if is_adding else self.random.choice(sorted(members))
+        if self.removal[1] > count_changes(log):
+            is_adding, [index] = False, members - self.removal[0]
         changed = members ^ {index}
         is_ready = is_adding or index not in self.list_cold_quorum(prefix) | self.list_cold_quorum(
             log
         )
         if (
-            len(changed) in MEMBER_COUNTS
+            len(changed) in self.member_counts
             and index != leader.index
             and self.is_change_complete()
             and self.is_within_budget([changed], None)
-            and self.can_excuse(log, len(changed), int(not is_ready))
+            and self.can_excuse(
+                log, len(changed), int(not is_ready) - (is_adding and self.is_direct)
+            )
             and (is_ready or not self.is_staged)
         ):
             self.next_index += is_adding
+            if self.keeps_removals and not is_adding:
+                self.removal = changed, count_changes(log) + 1
             self.append_entry(leader, "add" if is_adding else "remove", index)
 
     def broadcast(self, sender: Replica, *body: object) -> None:
@@ -219,8 +252,19 @@ class Model:
         if may_lose and self.random.random() < 0.7:
             replica.term, replica.voted_for, replica.log = self.random.choice(replica.disk_images)
             replica.has_lost_state = replica.index < self.next_index
-        replica.commit_index = 0
+            if self.is_direct and self.is_change_complete() and self.random.random() < 0.5:
+                replica.floor = self.complete_number * self.updates_copies
+        replica.commit_index, replica.declaration = 0, None
         self.start_incarnation(replica)
+
+    def declare_lost(self, replica: Replica) -> None:
+        if self.is_within_budget(self.list_budget_configurations(), replica.index):
+            replica.has_lost_state = True
+            self.start_incarnation(replica)
+            nonces = tuple(item.nonce for item in self.replicas)
+            for item in self.replicas:
+                if item is not replica:
+                    item.declaration = frozenset([replica.index]), nonces
 
     def deliver_message(
         self, source: int, target: int, term: int, nonce: int, number: int, kind: str, *body: Any
@@ -243,7 +287,7 @@ class Model:
             self.messages.append((*header, "acknowledge", len(body[0]), replica.build_voter()))
         elif nonce == replica.nonce and kind == "vote" and replica.role == "candidate":
             replica.votes[source] = body[0]
-            if self.has_quorum(replica.log, list(replica.votes.values())):
+            if self.has_quorum(replica, list(replica.votes.values())):
                 replica.role, replica.acknowledgements = "leader", {}
                 self.replicate_log(replica)
         elif nonce == replica.nonce and kind == "acknowledge" and replica.role == "leader":
@@ -263,7 +307,7 @@ class Model:
             self.admit_replica(leader, voter.replica_index, voter.nonce)
         leader.acknowledgements[voter.replica_index] = length, voter
         voters = [item for count, item in leader.acknowledgements.values() if count >= length]
-        if self.has_quorum(leader.log, [*voters, leader.build_voter()]):
+        if self.has_quorum(leader, [*voters, leader.build_voter()]):
             self.advance_commit(leader, length)
 
     def run_faults(self) -> None:
@@ -281,7 +325,10 @@ class Model:
             elif draw() < 0.03:
                 replica.disk_images.append((replica.term, replica.voted_for, replica.log))
             elif draw() < 0.03:
-                replica.floor = count_changes(self.committed) if self.has_floors else 0
+                known = replica.log[: replica.commit_index] if self.is_direct else self.committed
+                replica.floor = max(replica.floor, count_changes(known) * self.has_floors)
+            elif self.is_direct and draw() < 0.002:
+                self.declare_lost(replica)
             elif draw() < 0.2 and replica.role == "leader":
                 if draw() < suspend_rate:
                     self.suspend_replica(replica, self.random.randrange(self.next_index))

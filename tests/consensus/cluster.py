@@ -40,9 +40,8 @@ class Replica:
         )
         cluster.network.attach(self.name, service, self.process)
         self.process.start(self.log.run())
-        peer_indexes = [replica.index for replica in cluster.get_others(self)]
         transport = cluster.network.create_transport(self.name)
-        self.handover = Handover(self.log, peer_indexes, transport, service, lambda: 0)
+        self.handover = Handover(self.log, transport, service, lambda: 0)
         self.process.start(self.handover.run())
         self.process.start(self._check_deliveries(self.log))
 

@@ -1,5 +1,6 @@
 """Consensus cores whose messages, writes and ticks a test performs one at a time."""
 
+import dataclasses
 from random import Random
 
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from roundledger.consensus.messages import AppendReply, AppendRequest, VoteReply
 from roundledger.consensus.settings import LogSettings
 from tests.consensus.cluster import SafetyError
 
-NAMES = "ABCDE"
+NAMES = "ABCDEFGH"
 EMPTY_DISK = (StoredState(), ())
 
 
@@ -47,6 +48,8 @@ class Node:
         # It runs on an old disk and has not rejoined since.
         self.has_lost_state = False
         self.disk = EMPTY_DISK
+        # It is stored apart from `disk`.
+        self.floor = 0
 
     @property
     def is_leader(self):
@@ -66,11 +69,11 @@ class Node:
         group = self.group
         self.core = Consensus(
             self.index,
-            len(group.nodes),
+            group.initial_count,
             self.disk[0],
             group.settings,
             group.random,
-            provenance or Provenance(),
+            dataclasses.replace(provenance or Provenance(), floor=self.floor),
         )
         self.is_up, self.write, self.checked_index = True, None, 0
         self.collect_output()
@@ -90,6 +93,16 @@ class Node:
         log_index = self.core.propose([text.encode()], self.core.term)
         self.collect_output()
         return log_index
+
+    def store_floor(self):
+        self.floor = max(self.floor, self.core.log.count_committed_changes())
+        self.core.record_floor(self.floor)
+
+    def order_voters(self, target_indexes):
+        """As a replica does that has applied the owner's order."""
+        if self.is_leader and self.core.log.commit_index >= self.core.role.first_index:
+            peer_indexes = [node.index for node in self.group.nodes if node is not self]
+            self.core.role.set_replicas(peer_indexes, sorted(target_indexes))
 
     def store_write(self, entry_count):
         """Put the outstanding write on disk, with only `entry_count` of its entries."""
@@ -130,10 +143,17 @@ class Group:
         self.now_ms = 0
         self.envelopes = []
         self.transcript = []
+        self.cut_indexes = set()
         self.committed = []
-        self.nodes = [Node(self, index) for index in range(replica_count)]
-        for node in self.nodes:
-            node.restart()
+        self.initial_count = replica_count
+        self.nodes = []
+        for _ in range(replica_count):
+            self.add_node()
+
+    def add_node(self):
+        self.nodes.append(node := Node(self, len(self.nodes)))
+        node.restart()
+        return node
 
     def check_commit(self, entry):
         if entry.log_index > len(self.committed):
@@ -143,12 +163,19 @@ class Group:
 
     def deliver(self, envelope):
         target = self.nodes[envelope.target_index]
-        if target.is_up:
+        if target.is_up and not self._is_cut(envelope):
             self.transcript.append(envelope)
-            target.core.receive(envelope.message, self.now_ms)
+            if not target.core.receive(envelope.message, self.now_ms):
+                self.drop(envelope)
             target.collect_output()
         else:
             self.drop(envelope)
+
+    def _is_cut(self, envelope):
+        return (
+            len({envelope.target_index, envelope.message.sender.replica_index} & self.cut_indexes)
+            == 1
+        )
 
     def drop(self, envelope):
         """Lose a message, and let the call that it belongs to time out."""

@@ -125,7 +125,7 @@ class RandomRun:
 
     def start_election(self, node):
         # Safety must not depend on pre-vote or on timeouts, so this bypasses both.
-        if not node.is_leader:
+        if not node.is_leader and node.core._may_campaign():
             node.core._start_campaign(is_pre_vote=False)
             node.collect_output()
 

@@ -51,7 +51,10 @@ def create_reader(copies_by_peer, commit_index=0, known_commit_index=0):
     core = Consensus(0, len(copies_by_peer) + 1, store.initial_state, settings, Random(0))
     core.log.commit_index, transport = commit_index, SimpleNamespace(call=call_peer)
     reads = PendingReads(settings.hanging_disk_timeout_ms)
-    reader = LogReader(core, store, transport, settings, asyncio.Lock(), known_commit_index, reads)
+    peer_indexes = range(1, len(copies_by_peer) + 1)
+    reader = LogReader(
+        core, store, transport, settings, asyncio.Lock(), known_commit_index, reads, peer_indexes
+    )
     return reader, core.log, store
 
 

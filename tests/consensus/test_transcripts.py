@@ -19,7 +19,7 @@ INDENT = "  "
 class Interpreter:
     def start(self, replica_count):
         """Start replicas on empty disks."""
-        self._group = Group(int(replica_count))
+        self._group, self._hidden_count = Group(int(replica_count)), 0
 
     def elect(self, name):
         """Let the replica win an election, without printing the messages."""
@@ -29,6 +29,12 @@ class Interpreter:
         """Let the election timeouts of the replicas pass."""
         for node in self._select_nodes(names):
             node.expire_election_timeout()
+
+    def campaign(self, name):
+        """Let only this replica's timer run, until it asks for pre-votes."""
+        [node] = self._select_nodes(name)
+        while not self._group.envelopes:
+            node.tick()
 
     def tick(self, name):
         self._select_nodes(name)[0].tick()
@@ -83,6 +89,55 @@ class Interpreter:
                 DeclaredLoss(indexes, tuple(item.core.own.nonce for item in nodes))
             )
 
+    def add(self, name):
+        """Start a further replica on an empty disk."""
+        assert NAMES[self._group.add_node().index] == name
+
+    def order_voters(self, names):
+        """Tell the leader which voters the owner has ordered. All other replicas are learners."""
+        for node in self._group.nodes:
+            node.order_voters([item.index for item in self._select_nodes(names)])
+
+    def store_floors(self, names):
+        """Let the replicas record, apart from their logs, how many changes they have committed."""
+        for node in self._select_nodes(names):
+            node.store_floor()
+
+    def cut(self, names):
+        """Lose all later messages between these replicas and the others."""
+        self._group.cut_indexes = {node.index for node in self._select_nodes(names)}
+
+    def heal(self):
+        self._group.cut_indexes = set()
+
+    def fail_write(self, name):
+        self._select_nodes(name)[0].finish_write(has_succeeded=False)
+
+    def take_over(self, name):
+        """The leader asks the replica to campaign."""
+        [node] = self._select_nodes(name)
+        node.core.take_over(node.core.term)
+        node.collect_output()
+
+    def begin_read(self, name):
+        [node] = self._select_nodes(name)
+        self._read = node, node.core.role, node.core.role.request_heartbeat()
+        node.collect_output()
+
+    def show_read(self):
+        node, leadership, sequence = self._read
+        is_confirmed = node.core.role is leadership and leadership.is_confirmed(
+            node.core.own, sequence
+        )
+        return ["confirmed" if is_confirmed else "unconfirmed"]
+
+    def show_terms(self):
+        return [" ".join(f"{NAMES[i.index]}={i.core.term}" for i in self._group.nodes)]
+
+    def hide_entries(self):
+        """From now on, `show` omits the entries that are committed now."""
+        self._hidden_count = len(self._group.committed)
+
     def show(self):
         """Print each replica's role and log. `|` marks a commit index before the end."""
         return [self._describe_node(node) for node in self._group.nodes]
@@ -95,9 +150,13 @@ class Interpreter:
             return f"{NAMES[node.index]} stopped"
         log = node.core.log
         entries = [format_entry(node.get_entry(i)) for i in range(1, log.last_index + 1)]
-        entries.insert(log.commit_index, "|")
+        hidden_count = min(self._hidden_count, log.last_index)
+        entries = ["..."] * bool(hidden_count) + entries[hidden_count:]
+        if log.commit_index < log.last_index:
+            entries.insert(max(0, len(entries) - (log.last_index - log.commit_index)), "|")
         role = "leader" if node.is_leader else "active" if node.is_active else "inactive"
-        return f"{NAMES[node.index]} {role:8} {' '.join(entries).removesuffix(' |')}"
+        role = role if node.index in log.membership.latest else "learner"
+        return f"{NAMES[node.index]} {role:8} {' '.join(entries)}".rstrip()
 
 
 def run_transcript(text):

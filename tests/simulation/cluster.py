@@ -13,18 +13,23 @@ async def run_scenario():
 loop.run(run_scenario())
 """
 
+import asyncio
 from collections import namedtuple
 from contextlib import nullcontext, suppress
 from random import Random
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.events import RequestFailed
 from roundledger.client.invitation import Invitation
+from roundledger.client.node_urls import NodeFollower
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.harness.observer import LedgerObserver
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
-from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.network.peer_transport import RECONNECT_INTERVAL_MS
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
@@ -40,13 +45,36 @@ from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.network import SimulatedNetwork, UrlTransport
 from tests.support.observation import select_events, wait_for_state
-from tests.support.runs import derive_seed
+from tests.support.runs import derive_key, derive_seed
 
 RecordedEvent = namedtuple("RecordedEvent", "time_seconds participant_index event")
 
 
 def format_participant_name(participant_index):
     return f"participant-{participant_index}"
+
+
+class _FencedTransport:
+    """Like the handshake of two nodes, it needs each in the other's table."""
+
+    def __init__(self, cluster, source_name):
+        self._tables = cluster.node_tables
+        self._transport = cluster.network.create_transport(source_name)
+        self._source_name = source_name
+
+    async def call(self, node_name, endpoint, request, *, timeout_ms):
+        if not (
+            self._knows(self._source_name, node_name) and self._knows(node_name, self._source_name)
+        ):
+            await asyncio.sleep(RECONNECT_INTERVAL_MS / 1000)
+            raise UnavailableError(f"{self._source_name} and {node_name} refuse each other")
+        return await self._transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+
+    def _knows(self, name, other_name):
+        if name not in self._tables or other_name.startswith(NodeRole.REFEREE):
+            return True
+        nodes = self._tables[name].current
+        return nodes.has_node(other_name) if nodes.orders else other_name in nodes.initial_names
 
 
 class SimulatedCluster:
@@ -74,10 +102,19 @@ class SimulatedCluster:
         self.node_names = [
             role.format_name(index) for role, count in node_counts.items() for index in range(count)
         ]
+        # These three lists change in place with the owner's orders.
+        self.replica_names = manifest.list_replica_names()
+        self.voter_names = manifest.list_replica_names()
         self.disks = {name: MemoryDisk(loop.random.getrandbits(64)) for name in self.node_names}
         self.node_disks = {name: MemoryDisk() for name in self.node_names}
         for name in manifest.list_replica_names():
             self.reset_node_directory(name)
+        # By name: the table of each node's latest process.
+        self.node_tables = {}
+        # Whether participants ask for the present replicas, as volunteers do.
+        self.follows_nodes = False
+        # Held during each of the owner's commands about nodes.
+        self.node_lock = asyncio.Lock()
         # The live nodes by name, and the live processes of nodes and participants by name.
         self.nodes = {}
         self.processes = {}
@@ -94,12 +131,21 @@ class SimulatedCluster:
         """Leave a replica's node directory as `init` writes it."""
         self.node_disks[name].restore_image({TRACKING_FILE_NAME: b""})
 
+    def add_machine(self, name):
+        """Give a node that the owner has added its disks, without starting it."""
+        self.node_names.append(name)
+        self.disks[name] = MemoryDisk(self.loop.random.getrandbits(64))
+        self.node_disks[name] = MemoryDisk()
+        if name.startswith(NodeRole.REPLICA):
+            self.replica_names.append(name)
+            self.reset_node_directory(name)
+
     def create_random(self):
         return Random(self.loop.random.getrandbits(64))
 
     def create_session(self, client_name):
         transport = self.network.create_transport(client_name)
-        return Session(transport, self.run.manifest.list_replica_names(), self.create_random())
+        return Session(transport, self.voter_names, self.create_random())
 
     def start_nodes(self):
         for name in self.node_names:
@@ -109,7 +155,15 @@ class SimulatedCluster:
     def start_node(self, name):
         process = self.processes[name] = self.loop.create_process(name)
         node = self.nodes[name] = process.call(self._create_node, name)
+        self.node_tables[name].bind_endpoints(node.service)
+        process.start(self._run_node_table(name, node))
         self.serve_node(name, node, process)
+
+    async def _run_node_table(self, name, node):
+        transport = _FencedTransport(self, name)
+        with suppress(ConfigurationError):
+            await self.node_tables[name].run(name, transport, lambda: self.is_ready(name))
+        self.kill_process(name, loses_power=False)  # It has learned of its removal.
 
     def serve_node(self, name, node, process):
         self.network.attach(name, node.service, process)
@@ -157,16 +211,28 @@ class SimulatedCluster:
         context = NodeContext(
             self.run,
             index,
-            {node_name: f"http://{node_name}.invalid" for node_name in self.node_names},
-            self.network.create_transport(name),
+            node_urls := {},
+            _FencedTransport(self, name),
             self.disks[name],
             self.create_random(),
             node_disk=self.node_disks[name],
             parent_closing=self.parent_closing,
             connect_url=lambda url, _: nullcontext(UrlTransport(self.related_nodes, name)),
         )
+        table = self.node_tables[name] = context.nodes
+        referee_names = NodeRole.REFEREE.select_names(self.node_names)
+
+        def update_urls():
+            names = table.current.list_names()
+            node_urls.update({item: f"https://{item}.invalid" for item in (*names, *referee_names)})
+            for removed_name in table.current.removed_names:
+                node_urls.pop(removed_name, None)
+
+        update_urls()
+        referee_names = ()
+        table.listeners.append(update_urls)
         if role == NodeRole.REPLICA:
-            keys = [keyed_run.replica_keys[index]]
+            keys = keyed_run.replica_keys[index:][:1] or [derive_key("replica", index)]
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
             archives = [self.archive, self.backup_archive] + [self.mirror] * bool(self.mirror)
@@ -204,16 +270,31 @@ class SimulatedCluster:
         """Start or restart a participant with empty caches. Another `name` starts a clone."""
         name = name or format_participant_name(index)
         invitation = self.build_invitation(index, is_host=is_host, is_auditor=is_auditor)
+        resources = RunResources(self.run, self.node_names)
+        transport, follower = self.network.create_transport(name), None
+        if self.follows_nodes:
+            urls = {item: f"https://{item}.invalid" for item in self.node_names}
+            follower = NodeFollower(
+                transport, resources, urls, lambda _: None, self.create_random()
+            )
+
+        def record_event(event):
+            self.events.append(RecordedEvent(self.loop.time(), index, event))
+            if follower and isinstance(event, RequestFailed):
+                follower.refresh_requested.set()
+
         participant = self.participants[index] = ScriptedParticipant(
             ParticipantSpec(invitation, tuple(behaviors), settings or ParticipantSettings()),
-            RunResources(self.run, self.node_names),
+            resources,
             ComputeEngine(),
-            self.network.create_transport(name),
+            transport,
             self.create_random(),
-            lambda event: self.events.append(RecordedEvent(self.loop.time(), index, event)),
+            record_event,
         )
         self.processes[name] = self.loop.create_process(name)
         self.processes[name].start(participant.run())
+        if follower:
+            self.processes[name].start(follower.run())
         return participant
 
     def list_events(self, event_type, participant_index=None):

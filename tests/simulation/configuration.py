@@ -112,6 +112,7 @@ class Configuration:
     # By participant index.
     participants: tuple
     replica_count: int = 3
+    follows_nodes: bool = False
     stripe_groups: tuple = ((0, 1, 2),)
     referee_count: int = 1
     referee_compute_ms: int = 0

@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from roundledger.consensus.status import ReplicaState
 from roundledger.owner.lost_replicas import declare_lost
 from roundledger.protocol import entries
+from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 from tests.simulation.checkers.monitor import MAX_CLOCK_ERROR_MS
@@ -299,7 +300,7 @@ async def damage_uncommitted_entries(injector):
 
 async def _declare_lost(simulation, name):
     """Return False if the replicas do not wait for it, or if they refuse."""
-    session, index = simulation.create_session("owner"), simulation.replica_names.index(name)
+    session, index = simulation.create_session("owner"), parse_node_name(name).index
     session.retry_timeout_ms = 30_000
     with suppress(RequestError):
         return await declare_lost(session, simulation.run, simulation.keyed_run.owner_key, [index])
@@ -340,11 +341,15 @@ async def destroy_machine(injector):
 
 
 def _is_suspended(simulation, replica_name):
-    index = simulation.replica_names.index(replica_name)
+    """Or whether it has lost its vote. A learner has none yet, and the owner waits for it."""
+    if replica_name not in simulation.replica_names:
+        return True
+    index = parse_node_name(replica_name).index
     return all(
         name in simulation.nodes
-        and simulation.nodes[name].log.get_status().replicas[index].state is ReplicaState.SUSPENDED
-        for name in simulation.replica_names
+        and [item.state for item in simulation.nodes[name].log.get_status().replicas[index:][:1]]
+        == [ReplicaState.SUSPENDED]
+        for name in simulation.voter_names
         if name not in (*simulation.destroyed_names, simulation.monitor.faulty_name)
     )
 

@@ -21,6 +21,8 @@ class Backup(NamedTuple):
     images: dict
     node_images: dict
     copy_counts: dict
+    node_names: tuple
+    replica_names: tuple
 
 
 def _copy_disks(disks):
@@ -30,12 +32,19 @@ def _copy_disks(disks):
 async def take_backup(injector):
     """Copy every disk as a power cut leaves it. `restore_backup` uses the last one."""
     simulation = injector.simulation
+    if (
+        simulation.replica_names != simulation.voter_names
+        or len(injector.durability.replica_groups) > 1
+    ):
+        return  # `restore_backup` could not tell which replicas will serve.
     injector.record_fault("backup")
     injector.kill_processes(simulation.node_names, loses_power=True)
     simulation.backup = Backup(
         _copy_disks(simulation.disks),
         _copy_disks(simulation.node_disks),
         {name: disk.copy_count for name, disk in simulation.disks.items()},
+        tuple(simulation.node_names),
+        tuple(simulation.replica_names),
     )
     injector.start_processes(simulation.node_names)
 
@@ -61,15 +70,22 @@ async def move_run(simulation):
 
 async def restore_backup(simulation):
     """Start a second cluster on the backup. It must not extend a ledger that has gone on."""
-    backup, names = simulation.backup, simulation.replica_names
+    backup = simulation.backup
     # A replica without a stamp has not joined yet, or is destroyed.
-    if not backup or not all(STAMP_FILE_NAME in backup.images[name] for name in names):
+    if not backup or not all(
+        STAMP_FILE_NAME in backup.images[name] for name in backup.replica_names
+    ):
         return
     is_file_copy = simulation.create_random().random() < 0.5
     cluster = SimulatedCluster(
         simulation.loop, simulation.keyed_run, simulation.configuration.referee_count
     )
-    cluster.allows_restarts = True
+    cluster.allows_restarts, cluster.build_invitation = True, simulation.build_invitation
+    for name in backup.node_names:
+        if name not in cluster.node_names:
+            cluster.add_machine(name)
+    cluster.node_names[:] = backup.node_names
+    cluster.replica_names[:] = cluster.voter_names[:] = backup.replica_names
     cluster.replica_settings = simulation.replica_settings
     cluster.aggregator_settings = simulation.aggregator_settings
     for name in cluster.node_names:
@@ -88,7 +104,7 @@ async def _check_restored_cluster(simulation, cluster, is_file_copy):
     session, commands = cluster.create_session("owner"), []
     first = await session.call_replica(GET_RESTORE, Read())
     require_condition(first.nonce or not is_file_copy, "restore", "no copy was detected")
-    final_round = max(cluster.nodes[name].state.final_round for name in simulation.replica_names)
+    final_round = max(cluster.nodes[name].state.final_round for name in cluster.replica_names)
     witnesses = {
         name: store
         for name, store in simulation.certificate_stores.items()
@@ -102,10 +118,10 @@ async def _check_restored_cluster(simulation, cluster, is_file_copy):
     if not is_file_copy:
         if not witnesses:
             return
-        logs = [cluster.nodes[name].log for name in simulation.replica_names]
+        logs = [cluster.nodes[name].log for name in cluster.replica_names]
         await wait_until(lambda: all(log.holds for log in logs), 1000 * OBSERVATION_SECONDS)
     await asyncio.sleep(0.5)  # Every replica applies the entries before the hold.
-    for name in simulation.replica_names:
+    for name in cluster.replica_names:
         cluster.nodes[name].applier.entry_listeners.append(
             lambda outcome: commands.append(outcome.command)
         )
@@ -117,6 +133,6 @@ async def _check_restored_cluster(simulation, cluster, is_file_copy):
 
 
 async def _wait_for_replicas(cluster):
-    names = set(cluster.run.manifest.list_replica_names())
+    names = set(cluster.voter_names)
     names -= set(getattr(cluster, "destroyed_names", ()))
     await wait_until(lambda: all(map(cluster.is_ready, names)), interval_ms=20)

@@ -6,18 +6,13 @@ from roundledger.network.certificates import build_peer_certificate
 from roundledger.protocol.nodes import (
     AddNode,
     ChangeReplicas,
-    NodeId,
     NodeRecord,
     RemoveNode,
     ReplicaKey,
+    parse_node_name,
 )
 from roundledger.protocol.rpc import NodeRole
 from tests.support.runs import derive_key, derive_seed
-
-
-def parse_node_name(name):
-    role, _, index = name.rpartition("-")
-    return NodeId(index=int(index), role=NodeRole(role))
 
 
 def build_addition(name):

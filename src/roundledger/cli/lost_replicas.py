@@ -26,14 +26,17 @@ def declare_replicas_lost(
     """
     from roundledger.owner.lost_replicas import declare_lost
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.nodes import parse_node_name
+    from roundledger.protocol.rpc import NodeRole
 
     owner, given_names = Owner(directory), [name.strip().lower() for name in replicas]
-    names = owner.run.manifest.list_replica_names()
+    names = NodeRole.REPLICA.select_names(owner.directory.read_urls().urls)
     if unknown_names := sorted(set(given_names).difference(names)):
         raise ConfigurationError(f"{unknown_names[0]!r:.40} is not one of {', '.join(names)}")
 
     async def declare_in_session(session: Session) -> bool:
-        return await declare_lost(session, owner.run, owner.key, map(names.index, given_names))
+        indexes = (parse_node_name(name).index for name in given_names)
+        return await declare_lost(session, owner.run, owner.key, indexes)
 
     if is_declared := query_cluster(owner.directory, declare_in_session):
         message = f"The replicas go on without {', '.join(given_names)}."

@@ -4,16 +4,18 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import Random
 
+from roundledger.client.nodes import apply_node_orders
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
+from roundledger.network.tls import CertificateId, ServerTrust
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.replies import NotFoundError, WrongNodeError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.versions import (
     PROTOCOL_VERSION,
@@ -95,10 +97,10 @@ async def connect_run(
                 describe_protocol_mismatch("this program", "the server", reply.protocol_version)
             )
         run = verify_manifest(reply.manifest, owner_key)
-        node_urls = select_valid_urls(reply.node_urls)
+        node_urls = apply_node_orders(run, reply.node_urls, reply.node_orders)
         transport.run_id = run.run_id
         transport.add_node_urls(node_urls)
-        names = [*given_urls, *run.manifest.list_replica_names()]
+        names = [*given_urls, *NodeRole.REPLICA.select_names(node_urls)]
         names_by_url = {transport.node_urls.get(name): name for name in names}
         session.replica_names = list(names_by_url.values())
         yield Connection(session, transport, run, node_urls, transport.node_urls[source_name])

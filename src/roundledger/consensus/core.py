@@ -62,7 +62,7 @@ class Consensus(ElectionRules, FollowerRules):
         self._write_delay_ms = 0
         self._last_tick_ms: float = 0
         self._settled_change_count = 0
-        if replica_count == 1:
+        if self.log.membership.voter_indexes == [replica_index] and self._may_campaign():
             self._start_campaign(is_pre_vote=False)
 
     def propose(self, payloads: Sequence[bytes], expected_term: int) -> int:
@@ -86,16 +86,21 @@ class Consensus(ElectionRules, FollowerRules):
         is_expired = self.timer.advance()
         if isinstance(self.role, Leadership):
             self._tick_leader(self.role, is_expired, now_ms, elapsed_ms)
-        elif is_expired and self.log.is_durable:
+        elif is_expired and self.log.is_durable and self._may_campaign():
             self._start_campaign(is_pre_vote=True)
             self._advance_state()
         elif is_expired and isinstance(self.role, Following):
-            self.role = None  # A replica does not campaign while it waits for its disk.
+            self.role = None  # It waits for its disk, or for a leader with a later log.
 
     def receive(self, message: PeerMessage, now_ms: float) -> bool:
-        """Return False if `message` is of another history. It then changes nothing."""
+        """Return False if `message` is of another history, or of former voters. It is ignored."""
         self.log.verify_outline()
         sender = message.sender
+        if (
+            isinstance(message, AppendRequest | VoteRequest)
+            and message.change_count < self.own.floor
+        ):
+            return False
         if self._is_conflicting(message):
             self._conflicts[sender.replica_index] = (sender.nonce, now_ms)
             self._last_heard.pop(sender.replica_index, None)
@@ -104,6 +109,8 @@ class Consensus(ElectionRules, FollowerRules):
             return False
         self._conflicts.pop(sender.replica_index, None)
         self._last_heard[message.sender.replica_index] = (message.sender, now_ms)
+        if not sender.is_disk_failing:
+            self._absences_ms.pop(sender.replica_index, None)
         if message.term > self.term:
             self._enter_term(HardState(message.term))
         if isinstance(message, AppendRequest):
@@ -155,10 +162,14 @@ class Consensus(ElectionRules, FollowerRules):
         if isinstance(self.role, Leadership):
             self.role.mark_overdue(loss.lost_indexes)
 
+    def record_floor(self, change_count: int) -> None:
+        """Call this once a result of `log.count_committed_changes` is stored apart from the log."""
+        self.own = replace(self.own, floor=max(self.own.floor, change_count))
+
     def discard_entries(self, first_index: int) -> None:
         """Drop an uncommitted suffix that is unreadable, and rejoin as if the disk were old."""
         self.log.truncate(first_index - 1)
-        self._start_incarnation(self.own.replica_index)
+        self._start_incarnation(self.own.replica_index, self.own.floor)
 
     def _detect_hanging_write(self) -> None:
         settings = self._settings
@@ -176,6 +187,7 @@ class Consensus(ElectionRules, FollowerRules):
             self.role.hold_restored_log(self.own)
             self.role.advance_commit_index(self.own)
             self.role.admit_suspended_replicas(self.own)
+            self.role.change_voters(self.own)
         if not self.own.origin and (origin := self.log.outline.origin):
             self.own = replace(self.own, origin=origin)
         # Only durable entries count: a replica has recovered once a crash cannot undo that.
@@ -190,7 +202,7 @@ class Consensus(ElectionRules, FollowerRules):
                 self._clear_disk_flags()
                 self.own, self.rejoin_index = replace(self.own, is_active=True), log_index
             elif self.own.is_active:
-                self._start_incarnation(self.own.replica_index)
+                self._start_incarnation(self.own.replica_index, self.own.floor)
 
     def _tick_leader(
         self, leadership: Leadership, is_expired: bool, now_ms: float, elapsed_ms: int
@@ -211,13 +223,14 @@ class Consensus(ElectionRules, FollowerRules):
                 absence_ms = min(max(tick_ms, elapsed_ms), self.timer.contact_timeout_ms)
                 contact_age_ms = now_ms - leadership.compute_contact_ms(self.own, now_ms)
                 leadership.suspend_absent_replicas(absence_ms, contact_age_ms)
+                self._absences_ms = {i: item.absence_ms for i, item in leadership.progress.items()}
             is_report_due = self._tick_count % TICKS_PER_HEALTH_REPORT == 0
             leadership.request_heartbeat(self.get_health(now_ms) if is_report_due else ())
 
     def _handle_reply(self, reply: VoteReply | AppendReply, now_ms: float) -> None:
         role = self.role
         if isinstance(reply, AppendReply):
-            if isinstance(role, Leadership):
+            if isinstance(role, Leadership) and reply.sender.replica_index in role.progress:
                 role.handle_reply(reply)
                 role.measure_round_trip(reply, now_ms)
         elif isinstance(role, Candidacy) and reply.is_granted:

@@ -19,8 +19,12 @@ class ElectionRules(ReplicaCore):
 
     def take_over(self, term: int) -> None:
         """Campaign at the request of the leader of `term`, who would defeat a pre-vote."""
-        if term == self.term and isinstance(self.role, Following):
+        if term == self.term and isinstance(self.role, Following) and self._may_campaign():
             self._start_campaign(is_pre_vote=False)
+
+    def _may_campaign(self) -> bool:
+        membership, own = self.log.membership, self.own
+        return own.replica_index in membership.latest and membership.change_count >= own.floor
 
     def _start_campaign(self, *, is_pre_vote: bool) -> None:
         if not is_pre_vote:
@@ -29,11 +33,11 @@ class ElectionRules(ReplicaCore):
         election = earlier.election if earlier and earlier.is_pre_vote else earlier
         self.role = Candidacy(is_pre_vote, (), election)
         self.timer.restart()
-        last = self.log.get_position(self.log.last_index)
-        request = VoteRequest(self.own, self.term, is_pre_vote, last)
+        last, membership = self.log.get_position(self.log.last_index), self.log.membership
+        request = VoteRequest(self.own, self.term, is_pre_vote, last, membership.change_count)
         self._outbox += [
             Envelope(replica_index, request)
-            for replica_index in range(len(self.log.membership.latest))
+            for replica_index in membership.voter_indexes
             if replica_index != self.own.replica_index
         ]
 
@@ -47,6 +51,7 @@ class ElectionRules(ReplicaCore):
             self._start_campaign(is_pre_vote=False)
         elif self.log.durable_hard_state == self.log.hard_state:
             self.role = Leadership(self.log, self.own, self._leader_nonce, self._settings)
+            self.role.inherit_absences(self._absences_ms, self.timer.contact_timeout_ms)
             self._begin_ledger_with(self.own)
             self._leader_term, self._leader_nonce = self.term, self.own.nonce
             self.timer.restart()

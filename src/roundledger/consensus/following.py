@@ -33,7 +33,9 @@ class FollowerRules(ReplicaCore):
             log.set_hard_state(HardState(self.term, (leader.replica_index, leader.nonce)))
         following = self.role
         following.latest_request, following.heard_ms = replace(request, entries=()), now_ms
-        following.health = request.health or following.health
+        if request.health:
+            following.health = request.health
+            self._absences_ms = {i: item.absence_ms for i, item in enumerate(request.health)}
         self.timer.restart()
         conflict = None
         if not log.contains(request.previous):

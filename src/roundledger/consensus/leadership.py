@@ -1,12 +1,10 @@
 """What a leader does during its term: replicate, commit, admit and suspend replicas."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.log import Log
-from roundledger.consensus.membership import NO_QUORUM
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -17,57 +15,12 @@ from roundledger.consensus.messages import (
     MembershipKind,
     create_entry,
 )
+from roundledger.consensus.progress import Progress
 from roundledger.consensus.settings import LogSettings
 from roundledger.consensus.status import ReplicaHealth
+from roundledger.consensus.voter_changes import plan_voter_change
 
 MAX_BATCHES_IN_FLIGHT = 4
-
-
-@guard_attributes(
-    "next_index",
-    "reply",
-    "first_sequence",
-    "matched_index",
-    "durable_index",
-    "in_flight",
-    "notified_commit_index",
-    "contact_ms",
-    "absence_ms",
-    "write_test_index",
-    "admission_index",
-)
-@dataclass
-class Progress:
-    """What the leader knows about one incarnation of a follower."""
-
-    next_index: int
-    # The latest reply, whose `sender` is the incarnation.
-    reply: AppendReply | None = None
-    # Requests from this sequence number on were sent after that incarnation had started.
-    first_sequence: int = 0
-    matched_index: int = 0
-    durable_index: int = 0
-    # Until `next_index` is known to match, one request is sent at a time.
-    is_probing: bool = True
-    # Only heartbeats are sent until the next reply.
-    is_paused: bool = False
-    in_flight: tuple[int, ...] = ()
-    notified_commit_index: int = 0
-    # When the latest answered request was sent.
-    contact_ms: float = NO_QUORUM
-    absence_ms: int = 0
-    # It falls to each lower sample, and rises by 1 per reply, so a brief queue hardly counts.
-    round_trip_ms: int | None = None
-    # While it is overdue: the entry that must commit before it is suspended.
-    write_test_index: int = 0
-    # If it is suspended, it must sync the entries up to this one before it may rejoin.
-    admission_index: int = 0
-
-    def finish_request(self, sequence: int) -> bool:
-        """Return whether the request was in flight."""
-        was_in_flight = sequence in self.in_flight
-        self.in_flight = tuple(item for item in self.in_flight if item != sequence)
-        return was_in_flight
 
 
 class _Batch(NamedTuple):
@@ -77,7 +30,12 @@ class _Batch(NamedTuple):
 
 
 @guard_attributes(
-    "first_index", "refuses_proposals", "_term", "_next_sequence", "_min_commit_index"
+    "first_index",
+    "refuses_proposals",
+    "_term",
+    "_next_sequence",
+    "_min_commit_index",
+    "target_indexes",
 )
 class Leadership:
     def __init__(
@@ -89,9 +47,12 @@ class Leadership:
         self.first_index = self._min_commit_index = log.last_index + 1
         # Those of the replicas for which this leader has appended `HOLD_RESTORED`.
         self._held_nonces: frozenset[int] = frozenset()
+        # The voters that the owner has ordered. Until `set_replicas`, the present ones.
+        self.target_indexes = tuple(log.membership.voter_indexes)
+        # Of the voters, and of the learners that `set_replicas` has named.
         self.progress = {
             replica_index: Progress(self.first_index)
-            for replica_index in range(len(log.membership.latest))
+            for replica_index in self.target_indexes
             if replica_index != own.replica_index
         }
         self._predecessor_nonce = predecessor_nonce
@@ -120,6 +81,49 @@ class Leadership:
         self._health = health or self._health
         return self._next_sequence
 
+    def inherit_absences(self, absences_ms: Mapping[int, int], grace_ms: int) -> None:
+        """Otherwise frequent elections would keep a dead replica from being suspended."""
+        max_ms = max(0, self._settings.suspend_timeout_ms - grace_ms)
+        for replica_index, progress in self.progress.items():
+            progress.absence_ms = min(absences_ms.get(replica_index, 0), max_ms)
+
+    def set_replicas(self, replica_indexes: Collection[int], target_indexes: Sequence[int]) -> None:
+        """Replicate to all of `replica_indexes`, and make `target_indexes` the voters in time.
+
+        `replica_indexes` omits the leader. Call this again after each commit of a change.
+        """
+        log = self._log
+        # A replica that had its own uncommitted `REMOVE` could have the longest log, and no vote.
+        if log.count_committed_changes() == log.membership.change_count:
+            for replica_index in set(replica_indexes).difference(self.progress):
+                self.progress[replica_index] = Progress(log.last_index + 1)
+        for replica_index in self.progress.keys() - log.membership.latest.keys():
+            if replica_index not in replica_indexes:
+                del self.progress[replica_index]
+            elif replica_index not in self.target_indexes:
+                self.progress[replica_index].admission_index = log.commit_index
+        self.target_indexes = tuple(target_indexes)
+
+    def change_voters(self, own: Incarnation) -> None:
+        log = self._log
+        if (
+            list(self.target_indexes) == log.membership.voter_indexes
+            or log.commit_index < self.first_index
+        ):
+            return
+        peers = [
+            item.reply.sender
+            for item in self.progress.values()
+            if item.reply
+            and item.durable_index >= item.admission_index
+            and item.absence_ms < self._settings.election_timeout_ms
+            and not item.reply.sender.is_disk_failing
+        ]
+        if change := plan_voter_change(log, self.target_indexes, own, peers):
+            self._append_change(change.kind, change.replica_index, change.nonce)
+            if change.kind is MembershipKind.REMOVE:
+                del self.progress[change.replica_index]
+
     def mark_overdue(self, replica_indexes: frozenset[int]) -> None:
         """Suspend these without the usual wait, unless they answer again."""
         for replica_index in replica_indexes & self.progress.keys():
@@ -132,7 +136,7 @@ class Leadership:
             progress.absence_ms += elapsed_ms
         # A majority must have answered for at least half of the absence. Otherwise a leader that
         # can send but not receive would suspend a replica that the others need for an election.
-        absences_ms = sorted([0, *(progress.absence_ms for progress in self.progress.values())])
+        absences_ms = sorted([0, *(progress.absence_ms for progress in self._list_voters())])
         majority_absence_ms = max(absences_ms[self._log.membership.majority - 1], contact_age_ms)
         limit_ms = max(self._settings.suspend_timeout_ms, 2 * majority_absence_ms)
         loss = self._log.membership.loss
@@ -173,7 +177,7 @@ class Leadership:
             progress.admission_index = max(self.first_index, self._log.commit_index)
         self._admit_unsuspended(reply.sender)
         self.is_predecessor_alive |= reply.sender.nonce == self._predecessor_nonce
-        _record_reply(progress, reply, self._next_sequence)
+        progress.record_reply(reply, self._next_sequence)
         if reply.conflict is None:
             progress.is_probing &= progress.matched_index < progress.next_index - 1
         elif was_in_flight:
@@ -189,13 +193,13 @@ class Leadership:
         progress.round_trip_ms = sample_ms
 
     def handle_lost_request(self, replica_index: int, sequence: int) -> None:
-        progress = self.progress[replica_index]
-        if progress.finish_request(sequence):
+        progress = self.progress.get(replica_index)
+        if progress and progress.finish_request(sequence):
             progress.is_paused = True
 
     def hold_restored_log(self, own: Incarnation) -> None:
         """Nothing commits before the hold, because a committed `REJOIN` clears `is_copy`."""
-        senders = [own, *(item.reply.sender for item in self.progress.values() if item.reply)]
+        senders = [own, *(item.reply.sender for item in self._list_voters() if item.reply)]
         senders = [item for item in senders if item.nonce not in self._held_nonces]
         if self._log.membership.is_restored(senders):
             self._held_nonces |= {item.nonce for item in senders}
@@ -217,10 +221,10 @@ class Leadership:
         if quorum_index < self._min_commit_index or quorum_index <= log.commit_index:
             return
         log.commit_index = int(quorum_index)
-        for change in log.membership.latest:
+        for change in log.membership.latest.values():
             if (
                 change.kind is MembershipKind.SUSPEND
-                and change in log.build_membership(log.commit_index).latest
+                and change in log.build_membership(log.commit_index).latest.values()
             ):
                 kind = MembershipKind.CONFIRM_SUSPEND
                 self._append_change(kind, change.replica_index, change.nonce)
@@ -240,7 +244,7 @@ class Leadership:
             return
         reports = [(own, log.durable_index >= self.first_index)] + [
             (item.reply.sender, item.durable_index >= item.admission_index and not item.absence_ms)
-            for item in self.progress.values()
+            for item in self._list_voters()
             if item.reply
         ]
         if log.membership.has_normal_quorum(incarnation for incarnation, _ in reports):
@@ -260,7 +264,7 @@ class Leadership:
 
     def compute_round_trip_ms(self) -> int:
         """Return the time in which the nearest majority answers, or 0 if that is unknown."""
-        measured = (item.round_trip_ms for item in self.progress.values())
+        measured = (item.round_trip_ms for item in self._list_voters())
         values_ms = sorted([0, *(value for value in measured if value is not None)])
         majority = self._log.membership.majority
         return values_ms[majority - 1] if len(values_ms) >= majority else 0
@@ -300,10 +304,15 @@ class Leadership:
                 self.is_predecessor_alive,
                 self._log.outline.find_rejoin_nonce(batch.previous_index),
                 max(round_trip_ms, self.progress[replica_index].round_trip_ms or 0),
+                self._log.membership.change_count,
             )
             envelopes.append(Envelope(replica_index, request, batch.entries is None))
         self._health = ()
         return envelopes
+
+    def _list_voters(self) -> list[Progress]:
+        voters = self._log.membership.latest
+        return [progress for index, progress in self.progress.items() if index in voters]
 
     def _plan_batches(self, progress: Progress) -> list[_Batch]:
         log = self._log
@@ -362,16 +371,3 @@ class Leadership:
     def _append_change(self, kind: MembershipKind, replica_index: int, nonce: int) -> None:
         change = MembershipChange(kind, replica_index, nonce)
         self._log.append((create_entry(self._term, self._log.last_index + 1, change=change),))
-
-
-def _record_reply(progress: Progress, reply: AppendReply, next_sequence: int) -> None:
-    """Merge `reply` into `progress`. Replies can arrive twice and in any order."""
-    progress.contact_ms = max(progress.contact_ms, reply.request_sent_ms)
-    progress.matched_index = max(progress.matched_index, reply.matched_index)
-    progress.durable_index = max(progress.durable_index, reply.durable_index)
-    # A stored sequence number that was never sent is a wrong value, and would hide every reply.
-    if progress.reply is None or not reply.sequence < progress.reply.sequence < next_sequence:
-        progress.reply = reply
-    progress.is_paused = reply.is_backlogged
-    if not reply.sender.is_disk_failing:
-        progress.absence_ms = progress.write_test_index = 0

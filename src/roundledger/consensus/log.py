@@ -101,6 +101,8 @@ class Provenance:
     is_new: bool = False
     # The files are a copy of those that it wrote.
     is_copy: bool = False
+    # See `Incarnation`.
+    floor: int = 0
 
 
 @dataclass(frozen=True)
@@ -205,9 +207,16 @@ class Log:
         end_index = next((start.log_index - 1 for start in later_starts), self.last_index)
         return self.get_position(min(other.log_index, end_index))
 
-    def build_membership(self, last_index: int) -> Membership:
+    def build_membership(self, last_index: int, *later_changes: MembershipChange) -> Membership:
         changes = (change for index, change in self.outline.changes if index <= last_index)
-        return Membership(self._replica_count, changes, self.membership.loss)
+        return Membership(self._replica_count, (*changes, *later_changes), self.membership.loss)
+
+    def count_committed_changes(self) -> int:
+        """Count the `ADD` and `REMOVE` entries."""
+        changes = self.outline.changes
+        if not changes or changes[-1][0] <= self.commit_index:
+            return self.membership.change_count
+        return self.build_membership(self.commit_index).change_count
 
     def declare_loss(self, loss: DeclaredLoss) -> None:
         changes = (change for _, change in self.outline.changes)

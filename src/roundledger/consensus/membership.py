@@ -27,7 +27,7 @@ class DeclaredLoss(NamedTuple):
 
 
 class Membership:
-    """The latest membership entry of each replica in some log."""
+    """The latest membership entry of each voter in some log."""
 
     def __init__(
         self,
@@ -35,33 +35,43 @@ class Membership:
         changes: Iterable[MembershipChange],
         loss: DeclaredLoss | None = None,
     ) -> None:
+        """`replica_count` is the number of the first voters."""
         self.loss = loss
-        self.majority = compute_majority(replica_count)
-        self.latest = [
-            MembershipChange(MembershipKind.REJOIN, replica_index, UNUSED_NONCE)
-            for replica_index in range(replica_count)
-        ]
+        latest = {
+            i: MembershipChange(MembershipKind.REJOIN, i, UNUSED_NONCE)
+            for i in range(replica_count)
+        }
         self.holds: tuple[MembershipChange, ...] = ()
+        # Of the `ADD` and `REMOVE` entries.
+        self.change_count = 0
         for change in changes:
+            self.change_count += change.kind.changes_voters
             if change.kind.is_hold:
                 self.holds += (change,)
+            elif change.kind is MembershipKind.REMOVE:
+                del latest[change.replica_index]
             else:
-                self.latest[change.replica_index] = change
+                latest[change.replica_index] = change
+        # By the index of each voter. Any other replica is a learner, and counts toward nothing.
+        self.latest = latest
+        self.voter_indexes = sorted(latest)
+        self.majority = compute_majority(len(latest))
         self.member_nonces = {
-            change.replica_index: change.nonce
-            for change in self.latest
-            if change.kind is MembershipKind.REJOIN
+            index: change.nonce
+            for index, change in latest.items()
+            if change.kind in (MembershipKind.REJOIN, MembershipKind.ADD)
         }
         # `SUSPEND` alone removes no replica: it could commit through the quorum that it creates.
         self.cold_quorum = [
-            change.replica_index
-            for change in self.latest
+            index
+            for index, change in latest.items()
             if change.kind is not MembershipKind.CONFIRM_SUSPEND
         ]
 
     def __hash__(self) -> int:
-        members = *self.latest, *self.cold_quorum, *self.member_nonces.items()
-        return hash((self.majority, self.holds, self.loss, *members))
+        members = *self.latest.items(), *self.cold_quorum, *self.member_nonces.items()
+        counts = self.majority, self.change_count
+        return hash((*counts, self.holds, self.loss, *members, *self.voter_indexes))
 
     def is_member(self, incarnation: Incarnation) -> bool:
         return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
@@ -76,13 +86,15 @@ class Membership:
 
         If no replica can get its disk back, the operator has accepted that loss.
         """
-        new_count = sum(item.is_new for item in incarnations)
-        return new_count >= self.majority and any(item.has_lost_log for item in incarnations)
+        voters = [item for item in incarnations if item.replica_index in self.latest]
+        new_count = sum(item.is_new for item in voters)
+        return new_count >= self.majority and any(item.has_lost_log for item in voters)
 
     def is_restored(self, incarnations: list[Incarnation]) -> bool:
         """Return whether copies and new disks may have replaced every holder of an entry."""
-        unproven_count = sum(item.is_copy or item.is_new for item in incarnations)
-        return unproven_count >= self.majority and any(item.is_copy for item in incarnations)
+        voters = [item for item in incarnations if item.replica_index in self.latest]
+        unproven_count = sum(item.is_copy or item.is_new for item in voters)
+        return unproven_count >= self.majority and any(item.is_copy for item in voters)
 
     def can_suspend(self, replica_index: int) -> bool:
         return replica_index in self.member_nonces and len(self.member_nonces) > self.majority
@@ -116,7 +128,7 @@ class Membership:
         values = {
             sender.replica_index: value
             for sender, value in reports
-            if sender.nonce == loss.nonces[sender.replica_index]
+            if (sender.nonce,) == loss.nonces[sender.replica_index :][:1]
         }
         if len(indexes) < self.majority:
             return NO_QUORUM

@@ -28,10 +28,17 @@ class MembershipKind(IntEnum):
     HOLD_RESTORED = 3
     # The log's owner has proof that it lacks some.
     HOLD_CONTRADICTED = 4
+    # The replica becomes a voter, like one of the first that has not joined yet.
+    ADD = 5
+    REMOVE = 6
 
     @property
     def is_hold(self) -> bool:
-        return self >= MembershipKind.HOLD_RESTORED
+        return self in (MembershipKind.HOLD_RESTORED, MembershipKind.HOLD_CONTRADICTED)
+
+    @property
+    def changes_voters(self) -> bool:
+        return self in (MembershipKind.ADD, MembershipKind.REMOVE)
 
 
 class MembershipChange(Record, frozen=True):
@@ -86,6 +93,8 @@ class Incarnation(Record, frozen=True):
     is_new: bool = False
     # It started on a copy of its directory, which may be old, and has not rejoined since.
     is_copy: bool = False
+    # The number of committed `ADD` and `REMOVE` entries that it has stored apart from its log.
+    floor: Unsigned = 0
 
 
 class _PeerMessage(Message, frozen=True, tag=True, omit_defaults=True):
@@ -97,6 +106,8 @@ class VoteRequest(_PeerMessage, frozen=True):
     # A pre-vote asks whether the sender could win `term + 1`, and changes nothing.
     is_pre_vote: bool
     last: LogPosition
+    # The number of `ADD` and `REMOVE` entries in the sender's log.
+    change_count: Unsigned = 0
 
 
 class VoteReply(_PeerMessage, frozen=True):
@@ -125,6 +136,8 @@ class AppendRequest(_PeerMessage, frozen=True):
     rejoin_nonce: Unsigned | None = None
     # The leader's measurement, to this follower or to a majority, whichever is longer.
     round_trip_ms: Unsigned = 0
+    # As in `VoteRequest`.
+    change_count: Unsigned = 0
 
 
 class AppendReply(_PeerMessage, frozen=True):

@@ -71,6 +71,8 @@ class ReplicaCore:
         self._may_have_held_log = provenance.may_have_held_log or bool(provenance.known_origin)
         self._is_new = provenance.is_new or not stored.outline.origin
         self._is_copy = provenance.is_copy
+        # By replica index: for how long earlier leaders had missed a voter that is still silent.
+        self._absences_ms: dict[int, int] = {}
         # Whether this process took part in the first election of the ledger.
         self.has_begun_ledger = False
         # None while this replica neither knows a leader nor campaigns.
@@ -83,7 +85,7 @@ class ReplicaCore:
         self._conflicts: dict[int, tuple[int, float]] = {}
         # The term and the nonce of the latest leader that this replica knows of.
         self._leader_term, self._leader_nonce = 0, UNUSED_NONCE
-        self._start_incarnation(replica_index)
+        self._start_incarnation(replica_index, provenance.floor)
 
     @property
     def term(self) -> int:
@@ -122,7 +124,8 @@ class ReplicaCore:
         has_log = self.log.outline.origin or not all(item.is_new for item in incarnations)
         if has_log and not self.log.membership.is_log_lost(incarnations):
             return []
-        return sorted(item.replica_index for item in incarnations if item.has_lost_log)
+        lost_indexes = {item.replica_index for item in incarnations if item.has_lost_log}
+        return sorted(lost_indexes.intersection(self.log.membership.latest))
 
     def get_health(self, now_ms: float) -> tuple[ReplicaHealth, ...]:
         """Return the leader's view of the replicas, or this replica's own if it has no leader."""
@@ -139,11 +142,17 @@ class ReplicaCore:
                 index: item.durable_index for index, item in followers if item.reply
             }
         return tuple(
-            ReplicaHealth(self._get_replica_state(index, now_ms), durable_indexes.get(index))
-            for index in range(len(self.log.membership.latest))
+            ReplicaHealth(
+                self._get_replica_state(index, now_ms),
+                durable_indexes.get(index),
+                self._absences_ms.get(index, 0),
+            )
+            for index in range(1 + max(*self.log.membership.latest, *durable_indexes))
         )
 
     def _get_replica_state(self, replica_index: int, now_ms: float) -> ReplicaState:
+        if replica_index not in self.log.membership.latest:
+            return ReplicaState.LEARNER
         if replica_index not in self.log.membership.cold_quorum:
             return ReplicaState.SUSPENDED
         own_heard_ms = now_ms if replica_index == self.own.replica_index else NO_QUORUM
@@ -154,7 +163,7 @@ class ReplicaCore:
             return ReplicaState.DISK_FAILING
         return ReplicaState.ACTIVE if incarnation.is_active else ReplicaState.REJOINING
 
-    def _start_incarnation(self, replica_index: int) -> None:
+    def _start_incarnation(self, replica_index: int, floor: int) -> None:
         self.own = Incarnation(
             replica_index,
             self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER),
@@ -162,6 +171,7 @@ class ReplicaCore:
             has_lost_log=self._is_new and self._may_have_held_log,
             is_new=self._is_new,
             is_copy=self._is_copy,
+            floor=floor,
         )
         self.role = None
         self.rejoin_index = 0

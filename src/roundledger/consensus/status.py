@@ -13,12 +13,16 @@ class ReplicaState(StrEnum):
     DISK_FAILING = "disk_failing"
     UNREACHABLE = "unreachable"
     SUSPENDED = "suspended"
+    # It has no vote: it is yet to get one, or has lost it.
+    LEARNER = "learner"
 
 
 class ReplicaHealth(Message, frozen=True):
     state: ReplicaState
     # None if it is unknown, as it is for other replicas while there is no leader.
     durable_index: Unsigned | None
+    # For how long leaders that had a quorum have missed it.
+    absence_ms: Unsigned = 0
 
 
 class LogStatus(Message, frozen=True):
@@ -32,6 +36,7 @@ class LogStatus(Message, frozen=True):
     waiting_for: tuple[Unsigned, ...]
     # Why this replica is not available, as a sentence for an operator.
     stall_reason: str | None
+    # By replica index.
     replicas: tuple[ReplicaHealth, ...]
 
 
@@ -43,7 +48,7 @@ def explain_commit_delay(replicas: tuple[ReplicaHealth, ...], commit_index: int)
     names = ", ".join(
         f"{NodeRole.REPLICA.format_name(index)} ({health.state})"
         for index, health in enumerate(replicas)
-        if (health.durable_index or 0) <= commit_index
+        if (health.durable_index or 0) <= commit_index and health.state is not ReplicaState.LEARNER
     )
     return f"entry {commit_index + 1} is not on the disks of a quorum; waiting for {names}"
 
@@ -65,23 +70,31 @@ def explain_lost_logs(replica_indexes: list[int]) -> str:
     )
 
 
+def explain_outdated_log(floor: int, change_count: int) -> str:
+    return (
+        f"its log has {change_count} of the {floor} changes of the voters that its node directory "
+        "records, so it waits for a leader that has them all"
+    )
+
+
 def explain_stall(
     replicas: tuple[ReplicaHealth, ...], leader_index: int | None
 ) -> tuple[tuple[int, ...], str]:
     """Return `waiting_for` and `stall_reason` for a replica that is not available."""
     states = [health.state for health in replicas]
     active_count = states.count(ReplicaState.ACTIVE)
+    voter_count = len(states) - states.count(ReplicaState.LEARNER)
     absent_indexes = tuple(
         replica_index
         for replica_index, state in enumerate(states)
         if state in (ReplicaState.UNREACHABLE, ReplicaState.DISK_FAILING)
     )
-    if absent_indexes and active_count < compute_majority(len(states)):
+    if absent_indexes and active_count < compute_majority(voter_count):
         names = ", ".join(
             f"{NodeRole.REPLICA.format_name(index)} ({states[index]})" for index in absent_indexes
         )
         return absent_indexes, (
-            f"{active_count} of {len(states)} replicas are active, which is no majority; "
+            f"{active_count} of {voter_count} replicas are active, which is no majority; "
             f"waiting for {names} to return or to be replaced on an empty disk, or for "
             "`roundledger declare-lost`"
         )

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from roundledger.harness.links import CLIENTS, ClusterLinks
 from roundledger.harness.processes import ChildProcess, start_child
@@ -23,6 +24,7 @@ from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import Addresses
 from roundledger.storage.disk import lock_directory
 
@@ -96,6 +98,8 @@ class LocalCluster:
         # Reaches every node without a proxy, so faults on links do not affect it.
         self.transport = HttpTransport({}, self.trust)
         self.node_modules = dict.fromkeys(self.nodes, node_module)
+        self._node_module = node_module
+        self._published_urls = ExitStack()
         self.start_problems: dict[str, str] = {}
         self._tolerates_faults = tolerates_faults
         self._uses_ephemeral_ports = ephemeral_ports
@@ -118,7 +122,7 @@ class LocalCluster:
             else:
                 self.transport.add_node_urls(self.node_urls)
             await stack.enter_async_context(self.transport)
-            stack.push_async_callback(self.stop_nodes, *self.nodes)
+            stack.push_async_callback(lambda: self.stop_nodes(*self.nodes))
             self.start_nodes(*self.nodes)
             if not self._tolerates_faults:
                 await self.wait_until_ready()
@@ -142,6 +146,33 @@ class LocalCluster:
                 module = self.node_modules[node.name]
                 node.process = start_child(module, arguments, log_path=node.log_path)
                 node.needs_restart = False
+
+    def reserve_ports(self) -> int:
+        """Return the first of two consecutive ports for a node that the owner adds."""
+        while True:
+            port = reserve_port(self._exit_stack)
+            with suppress(OSError, OverflowError):
+                reserve_port(self._exit_stack, port + 1)
+                return port
+
+    def add_node(self, node_name: str) -> None:
+        """Start a node that the owner has added since. No proxy carries its traffic."""
+        node, others = self._load_node(node_name), list(self.nodes.values())
+        url = self.transport.node_urls[node_name] = node.addresses.urls[node_name]
+        self.node_urls[node_name] = url
+        self.nodes[node_name], self.node_modules[node_name] = node, self._node_module
+        if self._uses_ephemeral_ports:
+            peers = {item.name: item.addresses.peer_listen for item in (*others, node)}
+            node.addresses = replace(node.addresses, peers=peers, urls=dict(self.node_urls))
+            self._publish_urls()
+        self.start_nodes(node_name)
+
+    async def remove_node(self, node_name: str) -> None:
+        """Stop a node that the owner has removed, and forget it."""
+        await self.stop_nodes(node_name)
+        del self.nodes[node_name], self.node_urls[node_name]
+        if self._uses_ephemeral_ports:
+            self._publish_urls()
 
     def kill_nodes(self, *node_names: str) -> None:
         """Send SIGKILL to all of `node_names` at once. They stay down until `start_nodes`."""
@@ -220,7 +251,7 @@ class LocalCluster:
         while (remaining_seconds := deadline - loop.time()) > 0:
             # An overloaded leader answers late, so the timeout grows with the time spent.
             timeout_ms = _PROBE_TIMEOUT_MS + int(1000 * (timeout_seconds - remaining_seconds))
-            for name in self.run.manifest.list_replica_names():
+            for name in NodeRole.REPLICA.select_names(self.nodes):
                 if name in self.list_running_nodes() and name not in excluding:
                     with suppress(RequestError):
                         status = await self.fetch_status(name, timeout_ms)
@@ -264,9 +295,14 @@ class LocalCluster:
         for name, (http_port, peer_port) in listen_ports.items():
             peers = {peer: f"127.0.0.1:{routes[peer][name]}" for peer in self.nodes}
             self.nodes[name].addresses = Addresses(
-                f"127.0.0.1:{http_port}", f"127.0.0.1:{peer_port}", peers, self.node_urls
+                f"127.0.0.1:{http_port}", f"127.0.0.1:{peer_port}", peers, dict(self.node_urls)
             )
-        stack.enter_context(self.directory.publish_ephemeral_urls(self.node_urls))
+        stack.enter_context(self._published_urls)
+        self._publish_urls()
+
+    def _publish_urls(self) -> None:
+        self._published_urls.close()
+        self._published_urls.enter_context(self.directory.publish_ephemeral_urls(self.node_urls))
 
     def _detach_processes(self, node_names: Sequence[str]) -> list[ChildProcess]:
         processes = []
@@ -303,7 +339,7 @@ class LocalCluster:
         """Return why each node is not ready. Raise only if no round could commit."""
         loop, manifest = asyncio.get_running_loop(), self.run.manifest
         stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
-        quorum_groups = [manifest.list_replica_names(), *stripe_groups]
+        quorum_groups = [self.directory.list_replica_names(), *stripe_groups]
         deadline = loop.time() + DEFAULT_TIMEOUT_SECONDS
         logged_problems: set[tuple[str, str]] = set()
         while True:
@@ -343,6 +379,9 @@ class LocalCluster:
             await asyncio.sleep(RESTART_INTERVAL_SECONDS)
             for node in self.nodes.values():
                 if node.process and (exit_status := node.process.get_exit_status()) is not None:
+                    if node.name in self.directory.read_nodes().removed_names:
+                        self.kill_nodes(node.name)
+                        continue
                     logger.warning(
                         "restarting %s, which exited with status %d; see %s",
                         node.name,
@@ -358,14 +397,13 @@ class LocalCluster:
                         logger.warning("cannot restart %s yet: %s", node.name, error)
 
 
-def reserve_port(stack: ExitStack | AsyncExitStack) -> int:
+def reserve_port(stack: ExitStack | AsyncExitStack, port: int = 0) -> int:
     """Return a port that the kernel assigns to nobody else until `stack` closes.
 
     The socket never listens. With SO_REUSEADDR a node can listen on the port beside it, and
     connections are refused while that node is down.
     """
     reservation = stack.enter_context(socket.socket())
-    reservation.bind(("", 0))
+    reservation.bind(("", port))
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    port: int = reservation.getsockname()[1]
-    return port
+    return int(reservation.getsockname()[1])

@@ -7,9 +7,12 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from random import Random
+from weakref import WeakSet
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
+from roundledger.client.events import RequestFailed
+from roundledger.client.node_urls import NodeFollower
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet_messages import (
@@ -59,6 +62,10 @@ class FleetWorker:
         )
         self._events: list[FleetEvent] = []
         self._completed_count = 0
+        self._node_urls = dict(setup.node_urls)
+        self._transports: WeakSet[HttpTransport] = WeakSet()
+        # One follows the run's nodes for all participants.
+        self._follower: NodeFollower | None = None
 
     async def execute_command(self, command: WorkerCommand) -> None:
         targets = {
@@ -89,7 +96,7 @@ class FleetWorker:
 
     def start_participant(self, spec: ParticipantSpec) -> None:
         transport = HttpTransport(
-            self._setup.node_urls,
+            self._node_urls,
             spec.invitation.trust,
             credential=format_credential(
                 spec.invitation.run_id, spec.participant_index, spec.derive_signing_key()
@@ -97,6 +104,9 @@ class FleetWorker:
             upload_bytes_per_second=spec.upload_bytes_per_second,
             download_bytes_per_second=spec.download_bytes_per_second,
         )
+        self._transports.add(transport)
+        if self._follower is None:
+            self._start_follower(HttpTransport(self._node_urls, spec.invitation.trust))
         participant = self.create_participant(spec, transport)
 
         async def run_participant() -> None:
@@ -113,7 +123,24 @@ class FleetWorker:
         on_event = partial(self._record_event, spec.participant_index)
         return ScriptedParticipant(spec, self._resources, self._pool, transport, Random(), on_event)
 
+    def _start_follower(self, transport: HttpTransport) -> None:
+        def replace_urls(node_urls: dict[str, str]) -> None:
+            self._node_urls |= node_urls
+            for item in self._transports:
+                item.replace_node_urls(node_urls)
+
+        async def follow_nodes() -> None:
+            async with transport:
+                await follower.run()
+
+        self._transports.add(transport)
+        follower = NodeFollower(transport, self._resources, self._node_urls, replace_urls, Random())
+        self._follower = follower
+        self._scope.create_task(follow_nodes())
+
     def _record_event(self, participant_index: ParticipantIndex, event: HarnessEvent) -> None:
+        if self._follower and isinstance(event, RequestFailed):
+            self._follower.refresh_requested.set()
         event_names = self._setup.settings.event_names
         if event_names is None or type(event).__name__ in event_names:
             if not self._events:

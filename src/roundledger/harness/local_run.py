@@ -39,7 +39,7 @@ async def start_local_run(
     """
     run, directory = owner.run, owner.directory
     async with LocalCluster(directory.path, use_proxies=use_proxies) as cluster:
-        replica_urls = [cluster.node_urls[name] for name in run.manifest.list_replica_names()]
+        replica_urls = [cluster.node_urls[name] for name in cluster.directory.list_replica_names()]
         async with (
             Fleet(
                 run,

@@ -24,6 +24,7 @@ from roundledger.owner.placement import normalize_host
 from roundledger.owner.signing import Owner, generate_seed
 from roundledger.protocol.beacon import build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.orders import Action, ReplaceBeacon, ReplaceReplicaKey
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
@@ -89,7 +90,7 @@ def reissue_server_identity(owner: Owner, node_name: str) -> None:
 def rotate_beacon(owner: Owner) -> ReplaceBeacon:
     """Give every replica a new beacon chain. Return the action that activates it."""
     beacon = build_beacon_chain(generate_seed())
-    for name in owner.run.manifest.list_replica_names():
+    for name in NodeRole.REPLICA.select_names(owner.directory.read_urls().urls):
         owner.directory.get_node_directory(name).add_beacon(beacon)
     return ReplaceBeacon(beacon.commitment)
 
@@ -97,9 +98,15 @@ def rotate_beacon(owner: Owner) -> ReplaceBeacon:
 def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
+    replica_names = NodeRole.REPLICA.select_names(directory.read_urls().urls)
+    if node_name in replica_names and node_name not in directory.list_replica_names():
+        raise ConfigurationError(
+            f"{node_name} has no vote, and could get one with its leaked key; "
+            "run `roundledger servers remove` first"
+        )
     certificates = read_peer_certificates(directory)
     hosts = _read_certified_hosts(directory)
-    # A removed referee has no URL, but its certificate is still valid for its machine.
+    # A removed node has no URL, but its certificate is still valid for its machine.
     if node_name in directory.read_urls().urls or node_name not in certificates:
         host = _read_host(directory, node_name)
         hosts[node_name] = hosts[node_name] if _is_proxy(directory, node_name, host) else host
@@ -110,12 +117,13 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     issue_server_identities(directory, owner.create_authority(generation), hosts)
     issue_peer_identities(directory, {*certificates, node_name}, certificates, generation)
     directory.revoke_certificates([(node_name, generation)])
-    replica_names = owner.run.manifest.list_replica_names()
-    if node_name not in replica_names:
+    if not NodeRole.REPLICA.select_names([node_name]):
         return []
+    if node_name not in directory.list_replica_names():
+        return [rotate_beacon(owner)]  # Its signing key counts for nothing.
     seed = generate_seed()
     directory.get_node_directory(node_name).add_replica_key(seed)
-    replica_index = replica_names.index(node_name)
+    replica_index = parse_node_name(node_name).index
     return [ReplaceReplicaKey(replica_index, SigningKey(seed).public_key), rotate_beacon(owner)]
 
 
@@ -133,6 +141,16 @@ def list_kept_secrets(node_name: str) -> list[str]:
             "aggregator. The old one can delete archived updates."
         )
     return secrets
+
+
+def list_shared_secrets(node_name: str) -> list[str]:
+    """Describe what a removed node still knows."""
+    if NodeRole.REPLICA.select_names([node_name]):
+        return [
+            "Its directory holds the beacon chain, which draws the audits. If you cannot erase it, "
+            "run `roundledger amend beacon`."
+        ]
+    return ["If you cannot erase its directory, replace the secret key of each archive."]
 
 
 def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:

@@ -12,7 +12,11 @@ from msgspec.structs import replace
 from roundledger.network.tls import CertificateId, ServerTrust
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.node_set import NodeSet
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import MANIFEST_FILE, NodeDirectory, read_manifest
+from roundledger.server.node_table import read_node_set
+from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_file, write_record_file
 from roundledger.storage.settings_files import format_settings, read_settings
 from roundledger.storage.staging import STAGING_NAME, check_unused
@@ -82,6 +86,17 @@ class RunDirectory:
                 "create one with `roundledger init`"
             )
         return read_manifest(self.path)
+
+    def read_nodes(self) -> NodeSet:
+        """Return the replicas and aggregators as the last `servers` command found them."""
+        return read_node_set(FileDisk(self.path), self.read_run())
+
+    def list_replica_names(self) -> list[str]:
+        """Return the replicas of urls.toml, but for those that are known to have no vote."""
+        nodes = self.read_nodes()
+        learner_names = {*nodes.initial_names, *nodes.added}.difference(nodes.voter_names)
+        names = NodeRole.REPLICA.select_names(self.read_urls().urls.keys() - learner_names)
+        return names or nodes.voter_names
 
     def read_urls(self) -> ClusterUrls:
         path = self.ephemeral_urls_path if _is_locked(self.ephemeral_urls_path) else self.urls_path

@@ -12,6 +12,7 @@ from roundledger.protocol.api.lost_replicas import (
 )
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 
 
@@ -25,7 +26,7 @@ async def declare_lost(
     lost_indexes = tuple(sorted(set(replica_indexes)))
     declaration = LossDeclaration(lost_indexes=lost_indexes, nonces=processes.nonces)
     request = DeclarationRequest(owner_key.sign(run.run_id, declaration))
-    pairs = zip(run.manifest.list_replica_names(), processes.nonces, strict=True)
-    await session.call([name for name, nonce in pairs if nonce], DECLARE_LOST, request)
+    names = [NodeRole.REPLICA.format_name(i) for i, nonce in enumerate(processes.nonces) if nonce]
+    await session.call(names, DECLARE_LOST, request)
     await session.call_replica(GET_RUN, Read())
     return True

@@ -29,7 +29,7 @@ def _create_transport(directory: RunDirectory) -> HttpTransport:
 async def open_session(
     directory: RunDirectory, on_retry: Callable[[Exception], None] | None = None
 ) -> AsyncIterator[Session]:
-    names = directory.read_run().manifest.list_replica_names()
+    names = directory.list_replica_names()
     async with _create_transport(directory) as transport:
         session = Session(transport, names, Random(), retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS)
         session.on_retry = on_retry
@@ -57,7 +57,7 @@ async def issue_orders(
 
 async def fetch_best_status(directory: RunDirectory) -> Status:
     """Ask every replica, and return the leader's status or else the most advanced one."""
-    names = directory.read_run().manifest.list_replica_names()
+    names = directory.list_replica_names()
 
     async def fetch_status(name: str) -> Status | str:
         try:

@@ -21,6 +21,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.api.health import MATCH_HOST, HostQuery, HostRequest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.nodes import ChangeReplicas, NodeChange
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.settings import ArchiveSettings
@@ -88,9 +89,14 @@ def apply_deployment(
     hosts, configs = _list_hosts(urls), _read_configs(directory, urls)
     has_referee_orders = any(isinstance(item, AddReferee | RemoveReferee) for item in actions)
     manifest = directory.read_run().manifest
+    voters = [item.voters for item in actions if isinstance(item, ChangeReplicas)]
+    replica_count = len(voters[-1] if voters else manifest.replica_keys)
+    has_node_orders = any(isinstance(item, NodeChange) for item in actions)
     cluster = replace(
         settings.cluster,
-        replica_count=len(manifest.replica_keys),
+        # A removed machine must not return.
+        machines=() if has_node_orders else settings.cluster.machines,
+        replica_count=replica_count,
         own_certificates=directory.read_urls().own_certificates,
     )
     peers = _list_peer_hosts(configs).union(machine_hosts)
@@ -99,10 +105,14 @@ def apply_deployment(
         if cluster.own_certificates and hosts[name] not in peers:
             hosts[name] = read_certified_host(directory, name) or hosts[name]
     cluster = _apply_hosts(cluster, hosts, peers, has_referee_orders)
+    cluster = _apply_groups(cluster, manifest)
+    if has_node_orders:
+        aggregator_count = len(NodeRole.AGGREGATOR.select_names(hosts))
+        cluster = _apply_aggregator_count(cluster, manifest, aggregator_count)
     return replace(
         settings,
         name=manifest.name,
-        cluster=_apply_referee_count(_apply_groups(cluster, manifest), manifest, hosts),
+        cluster=_apply_referee_count(cluster, manifest, hosts),
         nodes=_apply_node_settings(settings.nodes, configs),
     )
 
@@ -142,6 +152,19 @@ def _apply_groups(cluster: ClusterSettings, manifest: Manifest) -> ClusterSettin
     return replace(cluster, aggregator_count=1 + max(map(max, groups)), copy_count=len(groups[0]))
 
 
+def _apply_aggregator_count(
+    cluster: ClusterSettings, manifest: Manifest, count: int
+) -> ClusterSettings:
+    """Use the default if a regular placement of `count` aggregators does not exist."""
+    cluster = replace(cluster, copy_count=len(manifest.stripe_groups[0]))
+    with suppress(ConfigurationError):
+        plan_placement(
+            counted := replace(cluster, aggregator_count=count), len(manifest.stripe_groups)
+        )
+        return counted
+    return replace(cluster, aggregator_count=None)
+
+
 def _apply_referee_count(
     cluster: ClusterSettings, manifest: Manifest, hosts: dict[str, str]
 ) -> ClusterSettings:
@@ -157,7 +180,7 @@ def _apply_hosts(
     cluster: ClusterSettings, hosts: dict[str, str], peer_hosts: set[str], has_referee_orders: bool
 ) -> ClusterSettings:
     replicas, aggregators = (
-        [hosts[name] for name in map(role.format_name, range(len(hosts))) if name in hosts]
+        [hosts[name] for name in sorted(role.select_names(hosts), key=len)]
         for role in (NodeRole.REPLICA, NodeRole.AGGREGATOR)
     )
     used = replicas + aggregators[len(replicas) : len(cluster.machines)]

@@ -24,6 +24,11 @@ class NodeId(NamedRecord, frozen=True, kw_only=True):
         return self.role.format_name(self.index)
 
 
+def parse_node_name(node_name: str) -> NodeId:
+    role, _, index = node_name.rpartition("-")
+    return NodeId(index=int(index), role=NodeRole(role))
+
+
 class NodeRecord(NamedRecord, frozen=True, kw_only=True):
     # The node's certificate among nodes.
     certificate_pem: _Text

@@ -64,7 +64,8 @@ class LedgerFollower:
         # Apart from the state, so that a wrong `state.log_index` cannot stop the checks.
         self._applied_index = 0
         self._digests = StateDigests()
-        names = context.run.manifest.list_replica_names()
+        names = self._voter_names = context.nodes.voter_names
+        context.nodes.listeners.append(self._follow_voters)
         first_index = context.node_index % len(names)
         # In order of preference.
         self._replica_names = names[first_index:] + names[:first_index]
@@ -158,6 +159,10 @@ class LedgerFollower:
             except UnavailableError as error:
                 failures[name] = str(error)
         raise UnavailableError(f"no replica served {endpoint.name}: {'; '.join(failures.values())}")
+
+    def _follow_voters(self) -> None:
+        names = dict.fromkeys([*self._replica_names, *self._voter_names])
+        self._replica_names = [name for name in names if name in self._voter_names]
 
     def _rank_replicas(self) -> list[str]:
         """Omit the replicas that lately timed out, unless all did."""

@@ -4,7 +4,7 @@ from collections.abc import Callable, Coroutine, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from random import Random
-from typing import Any, NoReturn, Protocol
+from typing import Any, NoReturn, Protocol, cast
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
@@ -17,6 +17,7 @@ from roundledger.protocol.rpc import Service, Transport
 from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.server.constants import Constants
 from roundledger.server.health.observations import NodeObservations
+from roundledger.server.node_table import NodeTable
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk
 
@@ -73,6 +74,13 @@ class NodeContext:
     constants: Constants = field(default_factory=Constants)
     # Filled by the probes of the node's process.
     observations: NodeObservations = field(default_factory=NodeObservations)
+    # By default, the one that `node_disk` holds. The node's process runs it.
+    nodes: NodeTable = cast(NodeTable, None)  # noqa: RUF009 (no object)
+
+    def __post_init__(self) -> None:
+        if not self.nodes:
+            object.__setattr__(self, "nodes", NodeTable(self.run, self.node_disk))
+            self.ledger_listeners.append(self.nodes.follow_ledger)
 
 
 class Node(Protocol):

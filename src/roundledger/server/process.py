@@ -241,6 +241,7 @@ async def _serve_node(
     load_imported_kernels()  # The first entries would otherwise stall the event loop.
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     bind_host_match(node, directory, config)
+    context.nodes.bind_endpoints(node.service)
     http_server, http_parts = _build_http_server(node, context, config, checks, link, certificate)
     caller_keys = omit_referees(identity.peer_keys)
     server_identity = dataclasses.replace(identity, peer_keys=caller_keys)
@@ -253,6 +254,9 @@ async def _serve_node(
         peer_addresses=transport.list_addresses,
         peer_keys=(identity.peer_keys, caller_keys),
     )
+    context.nodes.listeners.append(lambda: membership.apply_nodes(context.nodes.current))
+    context.nodes.follow_ledger(node.state)
+    membership.apply_nodes(context.nodes.current)
     membership.apply_orders(node.state)
     context.ledger_listeners.append(membership.admit_referees)
     http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
@@ -266,6 +270,7 @@ async def _serve_node(
     try:
         await serving.run_until_signal(
             node.run(),
+            context.nodes.run(config.node_name, transport, node.is_ready),
             report_full_link(link, context.problems),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),

@@ -16,6 +16,7 @@ from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.manifest import MAX_REPLICA_COUNT, Run
 from roundledger.protocol.orders import ExcludeData, Order
 from roundledger.protocol.replies import RequestError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.verify.certificates import VerifiedCertificate
@@ -49,8 +50,9 @@ async def fetch_source(
         if certificate.attestation:  # A mirror would only time out.
             exclusion_count = len((await Reader(session).fetch_takedowns()).exclusions)
             orders = await _fetch_exclusion_orders(session, certificate.run, exclusion_count)
-    names = certificate.run.manifest.list_replica_names()
-    replica_urls = tuple(urls[name] for name in names if name in urls)
+    replica_urls = tuple(map(urls.__getitem__, NodeRole.REPLICA.select_names(urls)))[
+        :MAX_REPLICA_COUNT
+    ]
     return CheckpointSource(replica_urls, exclusion_count, tuple(orders))
 
 

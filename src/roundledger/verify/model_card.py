@@ -8,6 +8,7 @@ from dataclasses import replace
 from roundledger.protocol.certificates import AncestorStatus, Finalization
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
+from roundledger.protocol.node_set import verify_node_orders
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import LICENSE_NAME, Recipe
 from roundledger.verify.ancestry import Ancestry
@@ -176,10 +177,11 @@ def _describe_trust(loaded: LoadedCheckpoint, notices: Sequence[str]) -> list[st
     if loaded.certificate is None:
         sentences = (*notices, *_describe_ancestors(loaded))
         return [f"**{NON_FINAL_WARNING}**", *(f"- {sentence}" for sentence in sentences)]
-    finalization, manifest = loaded.certificate.finalization, loaded.run.manifest
+    finalization = loaded.certificate.finalization
+    voters = verify_node_orders(loaded.run, finalization.key_replacements).voters
     return [
         f"Final: cosigned by {len(loaded.certificate.certificate.cosignatures)} of "
-        f"{len(manifest.replica_keys)} replicas, as of ledger entry "
+        f"{len(voters)} replicas, as of ledger entry "
         f"{finalization.as_of.log_index}.",
         "",
         *(f"- {sentence}" for sentence in describe_audits(finalization)),

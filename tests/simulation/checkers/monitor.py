@@ -36,7 +36,10 @@ def is_memory_exhausted(error):
 class Monitor:
     def __init__(self, cluster, honest_indexes):
         self._loop = cluster.loop
+        self._cluster = cluster
         self._disks = cluster.disks
+        # Those of the replicated log after the entries of `log`.
+        self.voter_names = cluster.run.manifest.list_replica_names()
         self._manifest = cluster.run.manifest
         # How often the run reached each notable situation.
         self.counts = Counter()
@@ -106,12 +109,14 @@ class Monitor:
             async for batch in follow_log():
                 for log_index, encoded_entry in batch:
                     self.guard_check(self._check_applied, name, log_index, bytes(encoded_entry))
+                    if log_index == len(self.log) and not encoded_entry and self.state.nodes.orders:
+                        self.guard_check(self._follow_voters, log, log_index)
                 yield batch
 
         log.follow = follow_checked
 
     def _is_replicated(self, name, encoded_entry):
-        other_names = set(self._manifest.list_replica_names()) - {name}
+        other_names = set(self.voter_names) - {name}
         return any(self._disks[other].is_durable(encoded_entry) for other in other_names)
 
     def _check_applied(self, name, log_index, encoded_entry):
@@ -125,9 +130,7 @@ class Monitor:
             return
         self.log.append(encoded_entry)
         if encoded_entry:
-            replica_names = self._manifest.list_replica_names()
-            description = f"entry {log_index}"
-            self.durability.add_obligation(log_index, description, encoded_entry, replica_names)
+            self._require_entry(log_index, self._find_committing_voters(encoded_entry))
         state = self.state
         command = self._ledger.apply_entry(encoded_entry)
         max_time_ms = 1000 * self._loop.get_true_time() - self.min_clock_lag_ms
@@ -139,6 +142,32 @@ class Monitor:
         for listener in list(self.entry_listeners):
             listener(command)
         self.changes.notify()
+
+    def _require_entry(self, log_index, voter_names):
+        entry = self.log[log_index - 1]
+        self.durability.add_obligation(log_index, f"entry {log_index}", entry, voter_names)
+
+    def _find_committing_voters(self, encoded_entry):
+        """A leader counts the voters of a later change as soon as it has appended it."""
+        ordered_names = self.state.nodes.voter_names
+        if ordered_names != self.voter_names:
+            count = sum(self.durability.has_stored(name, encoded_entry) for name in ordered_names)
+            if 2 * count > len(ordered_names):
+                return ordered_names
+        return self.voter_names
+
+    def _follow_voters(self, log, log_index):
+        """A change gives the voters that the owner has ordered, and they hold the whole ledger."""
+        indexes = log._core.log.build_membership(log_index).voter_indexes
+        if (names := list(map(NodeRole.REPLICA.format_name, indexes))) == self.voter_names:
+            return
+        is_ordered = names == self.state.nodes.voter_names
+        require_condition(is_ordered, "voters", "no order names %s", names)
+        self.voter_names = names
+        self.counts["voter_change"] += 1
+        for index, encoded_entry in enumerate(self.log, 1):
+            if encoded_entry:
+                self._require_entry(index, names)
 
     def _update_obligations(self, command):
         """Aggregators must keep the updates of the current lineage, and every committed delta."""

@@ -46,7 +46,7 @@ class Phase(StrEnum):
 
 class RunReply(Reply, frozen=True):
     manifest: SignedManifest
-    # The base URL at which clients reach each node, by node name.
+    # The base URL at which clients reach each node, by node name. Of the replicas, only the voters.
     node_urls: dict[str, str]
     protocol_version: Unsigned = UNNAMED_PROTOCOL_VERSION
     # The owner's orders that have removed nodes, or changed the voting replicas or their keys.

@@ -60,6 +60,7 @@ class Survivor(CheckedMessage, frozen=True):
     # See the methods of `ForkGuard`.
     has_heard_followers: bool
     advanced_followers: tuple[str, ...]
+    voter_indexes: tuple[int, ...]
 
 
 def judge_holds(holds: Sequence[MembershipChange], continued_nonces: Collection[int]) -> Standing:
@@ -120,7 +121,7 @@ def check_declaration(loss: DeclaredLoss, processes: Sequence[Survivor | None]) 
         raise InvalidRequestError("a replica has started or stopped meanwhile; repeat the command")
     # It wins the election, so its log is the one that remains.
     best = max(survivors.values(), key=lambda item: item.last)
-    unsuspended, majority = set(best.unsuspended_indexes), compute_majority(len(processes))
+    unsuspended, majority = set(best.unsuspended_indexes), compute_majority(len(best.voter_indexes))
     unproven = {
         i for i, item in survivors.items() if item.incarnation.is_copy or item.incarnation.is_new
     }
@@ -133,7 +134,7 @@ def check_declaration(loss: DeclaredLoss, processes: Sequence[Survivor | None]) 
     for indexes, cause in refusals:
         if indexes:
             raise InvalidRequestError(f"{NodeRole.REPLICA.format_name(min(indexes))} {cause}")
-    if len(loss.lost_indexes | unproven) >= majority:
+    if len((loss.lost_indexes | unproven).intersection(best.voter_indexes)) >= majority:
         raise InvalidRequestError(
             "with the replicas on empty or copied disks, a majority would have lost its data, and "
             "with it perhaps committed entries"

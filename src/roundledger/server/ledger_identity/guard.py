@@ -172,7 +172,7 @@ class ForkGuard:
         if self._has_first_start_ended():
             self._verified_nonces.add(log.nonce)
         nonces = log.list_member_nonces()
-        replica_count = len(self._context.run.manifest.replica_keys)
+        replica_count = len(log.voter_indexes)
         verified_count = len(self._verified_nonces.intersection(nonces))
         is_verified = (
             decisions.intersects_every_majority(verified_count, replica_count) or self.is_accepted()

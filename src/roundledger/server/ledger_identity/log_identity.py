@@ -39,7 +39,7 @@ class LogIdentity:
     def __init__(self, disk: Disk, origin: markers.OriginMarker, *, is_only_copy: bool) -> None:
         self._disk = disk
         self._origin = origin
-        self._is_only_copy = is_only_copy
+        self._is_only_copy = is_only_copy and not origin.floor
         # Whether another start would still take the log for a lost or a copied one.
         self.is_marked = False
 
@@ -63,7 +63,8 @@ class LogIdentity:
                 markers.STAMP_FILE_NAME, partial(markers.is_copied_directory, disk)
             )
             is_new = await record_loss(disk, store, may_have_held_log)
-            provenance = Provenance(anchor, self._origin.origin, may_have_held_log, is_new, is_copy)
+            origin, floor = self._origin.origin, self._origin.floor
+            provenance = Provenance(anchor, origin, may_have_held_log, is_new, is_copy, floor)
             decisions.check_start(stored, provenance, is_only_copy=is_only_copy)
         except BaseException:
             store.close()
@@ -76,6 +77,9 @@ class LogIdentity:
 
         A failure is retried here, because a retry of `write` would truncate the anchored entries.
         """
+        if self._is_only_copy:
+            changes = write.state.outline.changes
+            self._is_only_copy = not any(change.kind.changes_voters for _, change in changes)
         if self._is_only_copy and write.entries:
             last = LogPosition(write.entries[-1].term, write.state.last_index)
             write_anchor = partial(markers.write_anchor, self._disk, last)
@@ -85,8 +89,12 @@ class LogIdentity:
         self, core: Consensus, timeout_ms: int, report_failure: Callable[[], None]
     ) -> None:
         saved_position = None
-        while not self._is_only_copy:
-            await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+        while True:
+            await asyncio.sleep(
+                (MIN_ANCHOR_INTERVAL_MS if self._is_only_copy else POLL_INTERVAL_MS) / 1000
+            )
+            if self._is_only_copy:
+                continue
             if (position := core.log.find_next_anchor()) is None or position == saved_position:
                 continue
             timer = asyncio.get_running_loop().call_later(timeout_ms / 1000, report_failure)

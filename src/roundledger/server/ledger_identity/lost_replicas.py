@@ -10,8 +10,9 @@ from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.consensus.membership import UNUSED_NONCE, DeclaredLoss
 from roundledger.protocol.api import lost_replicas
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.protocol.rpc import Service, define_replica_endpoint
+from roundledger.protocol.rpc import NodeRole, Service, define_replica_endpoint
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.ledger_identity.decisions import Survivor, check_declaration
 from roundledger.server.replica.cluster import Cluster
@@ -50,8 +51,9 @@ class LostReplicaService:
     async def _declare_lost(self, request: lost_replicas.DeclarationRequest) -> Empty:
         loss, survivors = self._verify_request(request), await self._fetch_survivors()
         check_declaration(loss, survivors)
-        for name, survivor in zip(self._cluster.replica_names, survivors, strict=True):
+        for index, survivor in enumerate(survivors):
             if survivor:
+                name = NodeRole.REPLICA.format_name(index)
                 await self._cluster.call_replica(name, _APPLY_DECLARATION, request)
         return Empty()
 
@@ -73,12 +75,18 @@ class LostReplicaService:
             tuple(log.list_unsuspended_indexes()),
             forks.has_heard_followers(),
             tuple(forks.list_advanced_followers()),
+            tuple(log.voter_indexes),
         )
 
     async def _fetch_survivors(self) -> list[Survivor | None]:
-        async def fetch_survivor(name: str) -> Survivor | None:
+        """By replica index. The log of this replica may be too old to tell which ones vote."""
+        names = self._cluster.replica_names
+
+        async def fetch_survivor(index: int) -> Survivor | None:
             with suppress(RequestError):
-                return await self._cluster.call_replica(name, _DESCRIBE_SURVIVOR, Empty())
+                if (name := NodeRole.REPLICA.format_name(index)) in names:
+                    return await self._cluster.call_replica(name, _DESCRIBE_SURVIVOR, Empty())
             return None
 
-        return await run_concurrently(map(fetch_survivor, self._cluster.replica_names))
+        index_count = 1 + max(parse_node_name(name).index for name in names)
+        return await run_concurrently(map(fetch_survivor, range(index_count)))

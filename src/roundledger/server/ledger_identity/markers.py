@@ -4,15 +4,17 @@
 |---|---|---|
 | `origin.*` | Node | That it has held the ledger. An empty data directory may be a failed mount |
 | `origin-tracked` | Node | That a missing `origin.*` proves a first start |
+| `voter-changes.*` | Node | Its floor: how many changes of the voters it knows to be committed |
 | `log/lost` | Data | That it started without its log, so its entries may be a lagging peer's |
 | `log/anchor` | Data | A committed position, which no restored leader may replace |
 | `log/stamp` | Data | The change time of `log/stamp.N`, which no copy of the directory preserves |
 
-The first three are only names, so a damaged block cannot alter them.
+The first four are only names, so a damaged block cannot alter them.
 """
 
 import logging
 import re
+from collections.abc import Iterable
 from contextlib import closing
 from typing import Literal, NamedTuple
 
@@ -39,6 +41,7 @@ class OriginMarker(NamedTuple):
     # That of the log which this replica has held.
     origin: int = UNUSED_NONCE
     is_tracked: bool = True
+    floor: int = 0
 
     @property
     def may_have_held_log(self) -> bool:
@@ -63,13 +66,24 @@ def read_origin_marker(node_disk: Disk | None, run_id: Digest) -> OriginMarker:
     pattern = re.compile(re.escape(_format_origin_prefix(run_id)) + "([0-9a-f]{14})")
     names = node_disk.list_files()
     origins = (int(match[1], 16) for match in map(pattern.fullmatch, names) if match)
-    return OriginMarker(next(origins, UNUSED_NONCE), TRACKING_FILE_NAME in names)
+    floor = _find_floor(names, run_id)
+    return OriginMarker(next(origins, UNUSED_NONCE), TRACKING_FILE_NAME in names, floor)
 
 
 def write_origin_marker(node_disk: Disk, run_id: Digest, origin: int) -> None:
     """Call this once the replica is active. Earlier, a crash could leave a marker and no log."""
     for name in f"{_format_origin_prefix(run_id)}{origin:014x}", TRACKING_FILE_NAME:
         _create_empty_file(node_disk, name)
+
+
+def _find_floor(names: Iterable[str], run_id: Digest) -> int:
+    prefix = _format_floor_prefix(run_id)
+    suffixes = (name.removeprefix(prefix) for name in names if name.startswith(prefix))
+    return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
+
+
+def write_floor(node_disk: Disk, run_id: Digest, floor: int) -> None:
+    _create_empty_file(node_disk, f"{_format_floor_prefix(run_id)}{floor}")
 
 
 def has_loss_marker(disk: Disk) -> bool:
@@ -134,6 +148,10 @@ def mark_copied_directory(disk: Disk) -> None:
 
 def _format_origin_prefix(run_id: Digest) -> str:
     return f"origin.{run_id.hex()[:16]}."
+
+
+def _format_floor_prefix(run_id: Digest) -> str:
+    return f"voter-changes.{run_id.hex()[:16]}."
 
 
 def _list_log_files(disk: Disk) -> list[str]:

@@ -76,15 +76,18 @@ async def _find_fork_index(cluster: Cluster, own: LogDescription) -> int:
     """
     if not (anchors := cluster.forks.list_contradicting_anchors()):
         return 0
+    voter_names = list(cluster.context.nodes.voter_names)
     replies = await run_concurrently(
-        _fetch_anchored_log(cluster, name, anchors) for name in cluster.peer_names
+        _fetch_anchored_log(cluster, name, anchors)
+        for name in voter_names
+        if name != cluster.node_name
     )
     peers = [reply for reply in replies if reply]
     # Without a conflict, the next leader replaces the entries.
     has_conflict = own.conflicting_indexes or any(
         cluster.context.node_index in peer.conflicting_indexes for peer in peers
     )
-    if not has_conflict or len(peers) < compute_majority(len(cluster.replica_names)):
+    if not has_conflict or len(peers) < compute_majority(len(voter_names)):
         return 0
     last_index = min(own.last_index, max(anchor.log_index for anchor in anchors))
     shared_index = own.outline.find_shared_index(peers[0].outline, last_index)

@@ -7,7 +7,10 @@ lagging replica nor one wrong value can produce it.
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
 
+from roundledger.ledger.certification import list_key_replacements
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import restores
@@ -21,12 +24,14 @@ from roundledger.protocol.certificates import (
     LedgerNotice,
 )
 from roundledger.protocol.checksums import CheckedMessage
+from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
-from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.manifest import Run, compute_majority
+from roundledger.protocol.nodes import ChangeReplicas
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service, define_replica_endpoint
-from roundledger.protocol.signatures import Signed, StatementT, verify_signature
+from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.caching import LruCache
 from roundledger.server.ledger_identity.decisions import Standing
 from roundledger.server.replica.cluster import Cluster
@@ -39,6 +44,9 @@ MAX_REQUEST_BYTES = 1024 * 1024
 CACHED_LINK_COUNT = 4_096
 
 
+_KeyedT = TypeVar("_KeyedT", Finalization, LedgerNotice)
+
+
 class _Contradiction(CheckedMessage, frozen=True):
     finalization: Cosigned[Finalization]
     notice: Cosigned[LedgerNotice]
@@ -49,8 +57,15 @@ _LEADER_HOLD = define_replica_endpoint(
 )
 
 
-def _has_current_majority(state: LedgerState, cosigned: Cosigned[StatementT]) -> bool:
-    """A replaced key may have leaked, so its signature counts for nothing."""
+def _has_current_majority(run: Run, state: LedgerState, cosigned: Cosigned[_KeyedT]) -> bool:
+    """A replaced key may have leaked, so its signature counts for nothing.
+
+    A restored ledger may lack the owner's latest changes of the keys, which the statement lists.
+    """
+    known, listed = list_key_replacements(state), cosigned.body.key_replacements
+    if len(listed) > len(known) and listed[: len(known)] == known:
+        with suppress(VerificationError):
+            return bool(verify_cosignatures(run, cosigned, listed))
     signatures = {item.replica_index: item.signature for item in cosigned.cosignatures}
     valid_count = 0
     for index, key in state.nodes.replica_keys.items():
@@ -63,13 +78,13 @@ def _has_current_majority(state: LedgerState, cosigned: Cosigned[StatementT]) ->
     return valid_count >= compute_majority(len(state.nodes.voters))
 
 
-def _is_proved(state: LedgerState, proof: _Contradiction) -> bool:
+def _is_proved(run: Run, state: LedgerState, proof: _Contradiction) -> bool:
     link, notice = proof.finalization.body.as_of, proof.notice.body
     return (
         notice.requested_index == link.log_index
         and notice.link != link
-        and _has_current_majority(state, proof.finalization)
-        and _has_current_majority(state, proof.notice)
+        and _has_current_majority(run, state, proof.finalization)
+        and _has_current_majority(run, state, proof.notice)
     )
 
 
@@ -114,9 +129,12 @@ class WitnessService:
         is_known = self._links.get(link) or link == self._state.certificate_link
         if not is_known and not (self._missing and self._missing.finalization.as_of == link):
             await self._applier.synchronize()  # A lagging replica lacks the current keys.
-            if not _has_current_majority(self._state, cosigned):
+            later_orders = list_key_replacements(self._state)[len(cosigned.body.key_replacements) :]
+            if _has_current_majority(self._cluster.context.run, self._state, cosigned):
+                await self._compare_with_ledger(cosigned)
+            # A certificate of former voters proves nothing, but an honest client may hold one.
+            elif not any(isinstance(item.body.action, ChangeReplicas) for item in later_orders):
                 raise InvalidRequestError("no majority of the current replica keys has signed it")
-            await self._compare_with_ledger(cosigned)
         return restores.PresentReply(self._is_contradicted())
 
     async def _compare_with_ledger(self, cosigned: Cosigned[Finalization]) -> None:
@@ -133,7 +151,9 @@ class WitnessService:
 
     async def _hold_ledger(self, proof: _Contradiction) -> Empty:
         log = self._cluster.log
-        if not log.is_ready_leader() or not _is_proved(self._state, proof):
+        if not log.is_ready_leader() or not _is_proved(
+            self._cluster.context.run, self._state, proof
+        ):
             raise UnavailableError(f"{self._cluster.node_name} cannot confirm the contradiction")
         await self._applier.wait_for_index(log.hold_contradicted_log(), PEER_TIMEOUT_MS)
         if not self._is_contradicted():

@@ -22,20 +22,27 @@ class Cluster:
         self.log = log
         self.forks = ForkGuard(context, log, state)
         self.node_name = NodeRole.REPLICA.format_name(context.node_index)
-        self.replica_names = context.run.manifest.list_replica_names()
-        self.peer_names = [name for name in self.replica_names if name != self.node_name]
         # Notified when the term, the leader or this replica's availability changes.
         self.role_changes = ChangeNotifier()
         self._service = service
         self._calls = AbortableCalls(context.transport)
 
     @property
+    def replica_names(self) -> list[str]:
+        """With or without a vote."""
+        return self.context.nodes.current.list_names(NodeRole.REPLICA)
+
+    @property
+    def peer_names(self) -> list[str]:
+        return [name for name in self.replica_names if name != self.node_name]
+
+    @property
     def leader_name(self) -> str | None:
         leader_index = self.log.leader_index
-        return None if leader_index is None else self.replica_names[leader_index]
+        return None if leader_index is None else NodeRole.REPLICA.format_name(leader_index)
 
     def list_unsuspended_peers(self) -> list[str]:
-        names = (self.replica_names[index] for index in self.log.list_unsuspended_indexes())
+        names = map(NodeRole.REPLICA.format_name, self.log.list_unsuspended_indexes())
         return [name for name in names if name != self.node_name]
 
     async def run(self) -> None:
@@ -67,6 +74,12 @@ class Cluster:
             return await self._service.dispatch(endpoint, request)
         return await self._calls.call(node_name, endpoint, request, timeout_ms=PEER_TIMEOUT_MS)
 
-    def _get_role(self) -> tuple[int, int | None, bool, bool]:
+    def _get_role(self) -> tuple[object, ...]:
         log = self.log
-        return log.term, log.leader_index, log.is_available(), log.is_ready_leader()
+        return (
+            log.term,
+            log.leader_index,
+            log.is_available(),
+            log.is_ready_leader(),
+            log.is_current_learner(),
+        )

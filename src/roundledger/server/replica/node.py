@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
-from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.invites import GET_INVITE
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
@@ -62,6 +62,7 @@ from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.snapshots import load_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.replica.state.voided_passes import VoidedPasses
+from roundledger.server.replica.voter_changes import VoterChanges
 
 # A removal of data takes about 3 bytes for each contribution that read it.
 MAX_ORDER_REQUEST_BYTES = 1024 * 1024
@@ -104,10 +105,8 @@ class Replica:
             known_commit_index=snapshot.known_link.log_index,
             origin=self._origin,
         )
-        peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
         self._handover = Handover(
             self.log,
-            peer_indexes,
             context.transport,
             self.service,
             lambda: max(len(self.state.active_hosts), run.manifest.policy.start_host_count),
@@ -123,6 +122,7 @@ class Replica:
         applier = self.applier = Applier(
             snapshot, context.disk, cluster, history, checker, settings
         )
+        self._voters = VoterChanges(cluster, applier, history, self._handover)
         final_rounds = FinalRounds(run.run_id, self.log, history)
         voided = self.voided_passes = VoidedPasses(applier, history)
         self._liveness = LivenessReporter(cluster)
@@ -196,6 +196,7 @@ class Replica:
                 RelatedRunPoller(self._cluster, self.state).run,
                 self._checker.run,
                 self._handover.run,
+                self._voters.run,
                 self.log.run,
             ):
                 tasks.create_task(run_part())
@@ -302,6 +303,10 @@ class Replica:
                 raise InvalidRequestError(f"the owner has removed {names[0]}")
         return await self._writes.forward_proposal(request)
 
+    async def _submit_order(self, request: participation.OrderRequest) -> Reply:
+        await self._voters.check_order(request.order)
+        return await self._writes.submit_order(request)
+
     async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         check_reporter(report)
         return await self._cluster.call_leader(peer_api.LEADER_REPORT_STRIPES, report)
@@ -325,7 +330,7 @@ class Replica:
         bind(participation.SUBMIT_CHALLENGE, self._writes.submit_challenge)
         bind(
             participation.SUBMIT_ORDER,
-            self._writes.submit_order,
+            self._submit_order,
             max_request_bytes=MAX_ORDER_REQUEST_BYTES,
         )
         bind(reads.GET_RUN, self._reads.get_run)
@@ -338,6 +343,7 @@ class Replica:
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
         self._notices.bind_endpoints(self.service)
+        self._voters.bind_endpoints(self.service)
         self._witnesses.bind_endpoints(self.service)
         LostReplicaService(self._cluster).bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)

@@ -23,7 +23,11 @@ from roundledger.protocol import entries, orders
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.referee_orders import list_referee_names, verify_referee_order
+from roundledger.server.referee_orders import (
+    find_added_node,
+    list_referee_names,
+    verify_node_record,
+)
 
 
 def check_request(state: LedgerState, command: entries.Command, node_names: Iterable[str]) -> None:
@@ -55,11 +59,12 @@ def check_request(state: LedgerState, command: entries.Command, node_names: Iter
 def _check_referee_order(
     state: LedgerState, action: orders.Action, node_names: Iterable[str]
 ) -> None:
-    if isinstance(action, orders.AddReferee):
+    if node := find_added_node(action):
         try:
-            verify_referee_order(action)
+            verify_node_record(node)
         except ConfigurationError as error:
             raise RejectedCommandError(str(error)) from error
+    if isinstance(action, orders.AddReferee):
         name = NodeRole.REFEREE.format_name(action.referee_index)
         is_added = name in list_referee_names(state, ())
         if is_added and all(order.body.action != action for order in state.orders):

@@ -20,6 +20,7 @@ from roundledger.protocol.encoding import NamedRecord, Record
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import UnavailableError, WrongNodeError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KEY_SEED_BYTES, KeySeed, PublicKey, verify_signature
 from roundledger.protocol.witnessing import WitnessKey
 from roundledger.storage.disk import FileDisk
@@ -252,8 +253,8 @@ class Supervisor:
 
     async def _save_location(self, connection: Connection) -> None:
         run, published = connection.run, connection.published_urls
-        names = run.manifest.list_replica_names()
-        urls = connection.reached_url, *(published[name] for name in names if name in published)
+        names = NodeRole.REPLICA.select_names(published)
+        urls = connection.reached_url, *(published[name] for name in names)
         location = _Location(
             owner_key=self._location.owner_key,
             run_ids=tuple(dict.fromkeys((*self._location.run_ids, run.run_id))),

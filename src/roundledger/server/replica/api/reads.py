@@ -26,6 +26,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.nodes import AddNode
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.versions import PROTOCOL_VERSION
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
@@ -66,11 +67,14 @@ class ReadService:
     async def get_run(self, request: Read) -> reads.RunReply:
         await self._applier.prepare_read(request)
         context, nodes = self._context, self._state.nodes
-        removed_names = nodes.removed_names
+        # A learner serves no client.
+        omitted_names = nodes.removed_names.union(
+            set(NodeRole.REPLICA.select_names(context.node_urls)).difference(nodes.voter_names)
+        )
         return reads.RunReply(
             self._state.position,
             context.run.signed_manifest,
-            {name: url for name, url in context.node_urls.items() if name not in removed_names},
+            {name: url for name, url in context.node_urls.items() if name not in omitted_names},
             PROTOCOL_VERSION,
             tuple(order for order in nodes.orders if not isinstance(order.body.action, AddNode)),
         )

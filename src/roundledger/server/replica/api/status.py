@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.consensus.status import LogStatus
+from roundledger.consensus.status import LogStatus, ReplicaState
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.explanations import describe_assurance, find_pace_limit
 from roundledger.ledger.audits.hooks import count_backlog_rounds
@@ -15,6 +15,7 @@ from roundledger.planning.useful_share import estimate_useful_share
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.replica.api.progress import summarize_training
 from roundledger.server.replica.api.waits import (
     DurationTracker,
@@ -139,8 +140,12 @@ class StatusService:
 
     def _assess_nodes(self, log_status: LogStatus) -> tuple[NodeHealth, ...]:
         """Combine what the log and the leader know with this replica's own probes."""
-        replicas = zip(self._cluster.replica_names, log_status.replicas, strict=True)
-        nodes = {name: NodeHealth(name, item.state, item.durable_index) for name, item in replicas}
+        nodes = {
+            name: NodeHealth(name, ReplicaState.LEARNER) for name in self._cluster.replica_names
+        }
+        for index, item in enumerate(log_status.replicas):
+            name = NodeRole.REPLICA.format_name(index)
+            nodes[name] = NodeHealth(name, item.state, item.durable_index)
         for name in self._context.observations.list_node_names():
             nodes.setdefault(name, NodeHealth(name, "active"))
         nodes |= {node.node_name: node for node in self._liveness.view.nodes}

@@ -7,6 +7,7 @@ from contextlib import suppress
 from statistics import median_low
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
+from roundledger.consensus.status import ReplicaState
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError, UnavailableError
@@ -51,7 +52,6 @@ class Handover:
     def __init__(
         self,
         log: ReplicatedLog,
-        peer_indexes: list[int],
         transport: Transport,
         service: Service,
         count_hosts: Callable[[], int],
@@ -61,7 +61,6 @@ class Handover:
         """Load comes in bursts with the period `get_period_ms`, so shorter delays do not count."""
         self._get_period_ms = get_period_ms
         self._log = log
-        self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
         self._transport = transport
         self._count_hosts = count_hosts
         self._min_margin_ms = max(LATENCY_MARGIN_MS, min_margin_ms)
@@ -72,24 +71,42 @@ class Handover:
         service.bind(endpoints.COUNT_CONNECTIONS, self._report_connections)
         service.bind(endpoints.TAKE_OVER, self._take_over)
 
+    @property
+    def _peer_names(self) -> dict[int, str]:
+        """Of the other voters, by index."""
+        indexes = (i for i in self._log.voter_indexes if i != self._log.replica_index)
+        return {index: NodeRole.REPLICA.format_name(index) for index in indexes}
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            if self._peer_names:
-                tasks.create_task(self._watch_connections())
-                tasks.create_task(self._yield_while_disconnected())
+            tasks.create_task(self._watch_connections())
+            tasks.create_task(self._yield_while_disconnected())
             while True:
                 await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
                 if self._peer_names:
                     await self._watch_term(self._log.term)
+
+    async def leave_leadership(self) -> None:
+        """Try once to hand over to the active voter with the longest log."""
+        status, peer_names = self._log.get_status(), self._peer_names
+        candidates = [
+            (health.durable_index or 0, index)
+            for index, health in enumerate(status.replicas)
+            if index in peer_names and health.state is ReplicaState.ACTIVE
+        ]
+        if candidates:
+            request = endpoints.TakeOverRequest(status.term, MIN_TENURE_MS, PING_TIMEOUT_MS)
+            await self._hand_over(max(candidates)[1], request)
 
     def _list_connection_states(self) -> list[bool]:
         return list(map(self._log.router.is_connected, self._log.list_unsuspended_indexes()))
 
     async def _yield_while_disconnected(self) -> None:
         """Reports, forwarded requests and state checks need direct calls in both directions."""
-        majority, disconnected_ms = compute_majority(len(self._peer_names) + 1), 0
+        disconnected_ms = 0
         while True:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+            majority = compute_majority(len(self._log.voter_indexes))
             is_connected = (
                 not self._log.is_leader or sum(self._list_connection_states()) >= majority
             )
@@ -119,10 +136,9 @@ class Handover:
 
     async def _find_better_connected_peer(self) -> int | None:
         """Only a higher count qualifies, so a replica that can call nobody deposes no leader."""
-        counts = await run_concurrently(
-            map(self._fetch_connection_count, self._peer_names.values())
-        )
-        best_count, best_index = max(zip(counts, self._peer_names, strict=True))
+        peer_names = self._peer_names
+        counts = await run_concurrently(map(self._fetch_connection_count, peer_names.values()))
+        best_count, best_index = max(zip(counts, peer_names, strict=True))
         # Measured last, so that a connection that has just recovered causes no handover.
         own_count = await self._log.router.count_connections(CONNECTION_TIMEOUT_MS)
         return best_index if best_count > own_count else None
@@ -171,13 +187,14 @@ class Handover:
 
     async def _compare_latencies(self) -> tuple[int, int, int]:
         """Return this replica's latency, the best of the others', and that replica's index."""
+        peer_names = self._peer_names
         own_ms, *peer_latencies_ms = await run_concurrently(
-            [self._measure_latency(), *map(self._fetch_latency, self._peer_names.values())]
+            [self._measure_latency(), *map(self._fetch_latency, peer_names.values())]
         )
-        return own_ms, *min(zip(peer_latencies_ms, self._peer_names, strict=True))
+        return own_ms, *min(zip(peer_latencies_ms, peer_names, strict=True))
 
     async def _hand_over(self, successor_index: int, request: endpoints.TakeOverRequest) -> None:
-        log, name = self._log, self._peer_names[successor_index]
+        log, name = self._log, NodeRole.REPLICA.format_name(successor_index)
         with suppress(RequestError, TimeoutError):
             async with (
                 asyncio.timeout(TRANSFER_TIMEOUT_MS / 1000),

@@ -38,8 +38,13 @@ class LogReader:
         write_lock: asyncio.Lock,
         known_commit_index: int,
         pending_reads: PendingReads,
+        peer_indexes: Sequence[int],
     ) -> None:
-        """`known_commit_index` is an index that was committed before this process started."""
+        """`known_commit_index` is an index that was committed before this process started.
+
+        The caller keeps `peer_indexes` current.
+        """
+        self._peer_indexes = peer_indexes
         self._core = core
         self._log = core.log
         self._store = store
@@ -215,10 +220,12 @@ class LogReader:
     async def _fetch_copy(self, first: LogPosition) -> Sequence[Entry]:
         core, log = self._core, self._log
         membership = log.build_membership(first.log_index - 1)
-        peer_indexes = [
-            index for index in range(len(membership.latest)) if index != core.own.replica_index
-        ]
-        possible_holders = set(peer_indexes) & set(membership.cold_quorum)
+        possible_holders, peer_indexes = set(membership.cold_quorum), self._peer_indexes
+        if membership.change_count != log.membership.change_count:
+            possible_holders.update(
+                log.membership.latest
+            )  # The later voters may have committed it.
+        possible_holders.discard(core.own.replica_index)
         for replica_index in sorted(peer_indexes, key=lambda index: index != core.leader_index):
             try:
                 reply = await self._transport.call(

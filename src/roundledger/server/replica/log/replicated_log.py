@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from random import Random
 from typing import Any
@@ -56,13 +56,15 @@ class ReplicatedLog(LogView):
         known_commit_index: int = 0,
         origin: OriginMarker = OriginMarker(),  # noqa: B008 (immutable)
     ) -> None:
-        """`applied_index` is the index of the owner's snapshot. `known_commit_index` is an index
-        that an earlier process applied, if that is later.
+        """`replica_count` is the number of the first voters. `applied_index` is the index of the
+        owner's snapshot. `known_commit_index` is an index that an earlier process applied.
 
         `random` draws the nonce, so it must not repeat the values of an earlier start.
         """
-        self._replica_index = replica_index
+        self.replica_index = replica_index
         self._replica_count = replica_count
+        # The other replicas, with or without a vote.
+        self._peer_indexes = [index for index in range(replica_count) if index != replica_index]
         self._transport = CheckedTransport(transport)
         self._random = random
         self._settings = settings
@@ -87,7 +89,7 @@ class ReplicatedLog(LogView):
         )
         self.router = MessageRouter(
             replica_index,
-            replica_count,
+            lambda: self.voter_indexes,
             self._transport,
             service,
             settings.peer_timeout_ms,
@@ -119,6 +121,19 @@ class ReplicatedLog(LogView):
             self._flush_core()
         return self.last_index
 
+    def set_replicas(self, replica_indexes: Iterable[int], target_indexes: Sequence[int]) -> None:
+        """Name all replicas, and the voters that the applied entries order.
+
+        A leader acts on them only once it has applied all earlier terms, so repeat the call.
+        """
+        self._peer_indexes[:] = (i for i in replica_indexes if i != self.replica_index)
+        if self.is_ready_leader():
+            leadership = self._core.get_leadership(self.term)
+            leadership.set_replicas(self._peer_indexes, target_indexes)
+
+    def record_floor(self, change_count: int) -> None:
+        self._core.record_floor(change_count)
+
     def expect_pauses(self, election_timeout_ms: int) -> None:
         """Raise the election timeout for a fleet that has outgrown the settings."""
         self._core.timer.load_timeout_ms = election_timeout_ms
@@ -137,7 +152,8 @@ class ReplicatedLog(LogView):
         leadership = self._core.get_leadership(term)
         leadership.refuses_proposals = True
         try:
-            while leadership.progress[successor_index].durable_index < self.last_index:
+            progress = leadership.progress
+            while (item := progress.get(successor_index)) and item.durable_index < self.last_index:
                 await self._wait_for_flush()
             yield
         finally:
@@ -219,7 +235,7 @@ class ReplicatedLog(LogView):
             self._has_changes.set()
 
         try:
-            indexes = self._replica_index, self._replica_count
+            indexes = self.replica_index, self._replica_count
             core = Consensus(*indexes, store.initial_state, settings, self._random, provenance)
             self._core = core
             reader = LogReader(
@@ -230,6 +246,7 @@ class ReplicatedLog(LogView):
                 self._write_lock,
                 self._snapshot_index,
                 self._pending_reads,
+                self._peer_indexes,
             )
             async with self._tasks:
                 for coroutine in (
@@ -285,7 +302,11 @@ class ReplicatedLog(LogView):
             if self._core.own.is_active:
                 check_applied_index(self._core.rejoin_index - 1, self._snapshot_index)
             self._pending_reads.advance_time(self._settings.heartbeat_interval_ms)
-            if self.is_leader and self._replica_count > 1 and self._pending_reads.describe_hang():
+            if (
+                self.is_leader
+                and len(self.voter_indexes) > 1
+                and self._pending_reads.describe_hang()
+            ):
                 self._core.yield_leadership()
             self._core.tick(get_monotonic_ms())
             self._flush_core()
@@ -337,7 +358,8 @@ class ReplicatedLog(LogView):
 
     def _publish_changes(self) -> None:
         self._contact_ms, leadership = None, (self.term, self.leader_index)
-        state = (*leadership, self.is_available(), self.commit_index, self.applied_index)
+        is_current = self.is_available() or self.is_current_learner()
+        state = (*leadership, is_current, self.commit_index, self.applied_index)
         if state != self._published_state:
             if self.leader_index is not None and leadership != self._published_state[:2]:
                 logger.info("the leader of term %d is replica %d", *leadership)
@@ -351,7 +373,9 @@ class ReplicatedLog(LogView):
         try:
             if not self._core.receive(message, get_monotonic_ms()):
                 self._publish_changes()
-                raise UnavailableError("the logs of the two replicas have different histories")
+                raise UnavailableError(
+                    "the logs have different histories, or the sender has former voters"
+                )
         except LogDivergedError as error:
             self.stop_with_error(error)
 

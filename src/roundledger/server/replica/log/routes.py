@@ -7,14 +7,13 @@ longest log and one broken connection would block every cold quorum.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from typing import NoReturn
 
 from msgspec.structs import replace
 
 from roundledger.concurrency import run_concurrently
 from roundledger.consensus.messages import AppendRequest, PeerMessage, VoteRequest
 from roundledger.protocol.manifest import compute_majority
-from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole, Service, Transport
 from roundledger.server.replica.log.endpoints import (
     DELIVER_MESSAGE,
@@ -35,19 +34,20 @@ class MessageRouter:
     def __init__(
         self,
         replica_index: int,
-        replica_count: int,
+        list_voters: Callable[[], list[int]],
         transport: Transport,
         service: Service,
         timeout_ms: int,
         handle_message: Callable[[MessageRequest], Awaitable[MessageReply]],
     ) -> None:
         self._own_index = replica_index
-        self._replica_count = replica_count
+        self._list_voters = list_voters
         self._transport = transport
         self._timeout_ms = timeout_ms
         self._handle_message = handle_message
-        # By peer index: set while the direct connection is to be probed.
-        self._suspicions = {i: asyncio.Event() for i in range(replica_count) if i != replica_index}
+        # The peers whose direct connection is being probed, and those that `run` has yet to probe.
+        self._suspected_indexes: set[int] = set()
+        self._new_suspects: asyncio.Queue[int] = asyncio.Queue()
         # By the index of each peer whose direct connection is broken: a replica that reaches it.
         self._relays: dict[int, int | None] = {}
         # The peers whose latest reply said that they cannot call this replica.
@@ -57,8 +57,8 @@ class MessageRouter:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for peer_index in self._suspicions:
-                tasks.create_task(self._watch_peer(peer_index))
+            while True:
+                tasks.create_task(self._watch_peer(await self._new_suspects.get()))
 
     def is_connected(self, replica_index: int) -> bool:
         """Return whether direct calls to that replica and from it are thought to work."""
@@ -66,7 +66,7 @@ class MessageRouter:
 
     async def count_connections(self, timeout_ms: int) -> int:
         """Return the number of peers that relay a probe of this replica back to it."""
-        probes = (self._probe_route(i, self._own_index, timeout_ms) for i in self._suspicions)
+        probes = (self._probe_route(i, self._own_index, timeout_ms) for i in self._list_peers())
         return sum(await run_concurrently(probes))
 
     async def send_message(self, target_index: int, message: PeerMessage) -> MessageReply:
@@ -80,9 +80,8 @@ class MessageRouter:
     async def _route_message(self, target_index: int, message: PeerMessage) -> MessageReply:
         relay_index = self._relays.get(target_index)
         # State checks and certificates are not relayed, so a leader must reach a majority itself.
-        has_majority = self._replica_count - len(self._relays) >= compute_majority(
-            self._replica_count
-        )
+        voters = self._list_voters()
+        has_majority = len({*voters}.difference(self._relays)) >= compute_majority(len(voters))
         is_request = isinstance(message, AppendRequest | VoteRequest)
         if relay_index is not None and (has_majority or not is_request):
             request = RelayRequest(target_index, message)
@@ -95,25 +94,31 @@ class MessageRouter:
                 timeout_ms=self._timeout_ms,
             )
         except RequestError:
-            self._suspicions[target_index].set()
+            self._suspect_peer(target_index)
             raise
 
-    async def _watch_peer(self, peer_index: int) -> NoReturn:
-        while True:
-            await self._suspicions[peer_index].wait()
-            failure_count = 0
-            while True:
-                await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
-                if await self._probe_route(peer_index, peer_index):
-                    break
-                if (failure_count := failure_count + 1) >= MIN_FAILED_PROBE_COUNT:
-                    await self._update_relay(peer_index)
-            self._relays.pop(peer_index, None)
-            self._suspicions[peer_index].clear()
+    def _list_peers(self) -> list[int]:
+        return [index for index in self._list_voters() if index != self._own_index]
+
+    def _suspect_peer(self, peer_index: int) -> None:
+        if peer_index not in self._suspected_indexes and peer_index in self._list_voters():
+            self._suspected_indexes.add(peer_index)
+            self._new_suspects.put_nowait(peer_index)
+
+    async def _watch_peer(self, peer_index: int) -> None:
+        failure_count = 0
+        while peer_index in self._list_voters():
+            await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+            if await self._probe_route(peer_index, peer_index):
+                break
+            if (failure_count := failure_count + 1) >= MIN_FAILED_PROBE_COUNT:
+                await self._update_relay(peer_index)
+        self._relays.pop(peer_index, None)
+        self._suspected_indexes.discard(peer_index)
 
     async def _update_relay(self, peer_index: int) -> None:
         old_index = self._relays.setdefault(peer_index, None)
-        candidates = [index for index in self._suspicions if index not in self._relays]
+        candidates = [index for index in self._list_peers() if index not in self._relays]
         for relay_index in sorted(candidates, key=lambda index: index != old_index):
             if await self._probe_route(relay_index, peer_index):
                 if relay_index != old_index:
@@ -141,10 +146,8 @@ class MessageRouter:
 
     async def _handle_relay_request(self, request: RelayRequest) -> MessageReply:
         message = request.message
-        if request.target_index in self._suspicions:
-            return await self._call_relay(request.target_index, request, self._timeout_ms)
         if request.target_index != self._own_index:
-            raise UnavailableError(f"the run has no replica {request.target_index}")
+            return await self._call_relay(request.target_index, request, self._timeout_ms)
         if message is None:
             return MessageReply([])
         return await self._deliver_message(MessageRequest(message))
@@ -154,7 +157,7 @@ class MessageRouter:
         reaches_sender = message.sender.replica_index not in self._relays
         if isinstance(message, AppendRequest):
             # Replies use the leader's connection, so only a probe shows that it accepts calls.
-            self._suspicions[message.sender.replica_index].set()
+            self._suspect_peer(message.sender.replica_index)
             if not reaches_sender:
                 # A follower that cannot forward requests to its leader must not serve clients.
                 request = MessageRequest(replace(message, echo=None))

@@ -10,6 +10,7 @@ from roundledger.consensus.status import (
     explain_commit_delay,
     explain_conflict,
     explain_lost_logs,
+    explain_outdated_log,
     explain_stall,
 )
 from roundledger.protocol.replies import UnavailableError
@@ -24,7 +25,7 @@ class LogView:
     """The queries of `ReplicatedLog`, which owns and updates these fields."""
 
     applied_index: int
-    _replica_index: int
+    replica_index: int
     _snapshot_index: int
     _core: Consensus
     _identity: LogIdentity
@@ -83,6 +84,27 @@ class LogView:
         """The log's hold entries, also the uncommitted ones."""
         return self._core.log.membership.holds
 
+    @property
+    def voter_indexes(self) -> list[int]:
+        """Those of the whole log, including its uncommitted entries."""
+        return self._core.log.membership.voter_indexes
+
+    @property
+    def floor(self) -> int:
+        return self._core.own.floor
+
+    def count_committed_changes(self) -> int:
+        return self._core.log.count_committed_changes()
+
+    def describe_committed_voters(self) -> tuple[tuple[int, ...], int]:
+        """Return their indexes, and the number of their changes."""
+        membership = self._core.log.build_membership(self.commit_index)
+        return tuple(membership.voter_indexes), membership.change_count
+
+    def is_leaving_leader(self) -> bool:
+        role = self._core.role
+        return isinstance(role, Leadership) and self.replica_index not in role.target_indexes
+
     def get_incarnation(self) -> Incarnation:
         if self._reader is None:
             raise UnavailableError("the replicated log is not running")
@@ -139,6 +161,11 @@ class LogView:
             and self._has_quorum_contact()
         )
 
+    def is_current_learner(self) -> bool:
+        """Return whether this replica has no vote, and lately had every committed entry."""
+        is_learner = self._reader is not None and self.replica_index not in self.voter_indexes
+        return is_learner and self._has_quorum_contact()
+
     def is_ready_leader(self) -> bool:
         """Return whether this replica leads, is available and has applied all earlier terms."""
         role = self._core.role
@@ -150,9 +177,13 @@ class LogView:
         is_available = self.is_available()
         waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
         if not is_available:
+            if (change_count := self._core.log.membership.change_count) < self.floor:
+                waiting_for, stall_reason = (), explain_outdated_log(self.floor, change_count)
+            elif self.replica_index not in self.voter_indexes:
+                waiting_for, stall_reason = (), "it is a learner, which has no vote"
             stall_reason = self.describe_conflict() or self.describe_lost_logs() or stall_reason
         return LogStatus(
-            self._replica_index,
+            self.replica_index,
             self.term,
             self.leader_index,
             self.commit_index,

@@ -193,9 +193,12 @@ class HistoryStore:
     async def _copy_rounds(self, round_numbers: Sequence[int], peer_names: list[str]) -> list[int]:
         """Return the rounds that no replica has supplied."""
         # A rebuild from the log may have supplied a round that no peer has.
-        node_names, records = [*peer_names, self._cluster.node_name], {}
+        peer_names += [name for name in self._cluster.peer_names if name not in peer_names]
+        log, node_names, records = self._cluster.log, [*peer_names, self._cluster.node_name], {}
         for number in round_numbers:
-            await self._cluster.role_changes.wait_until(self._cluster.log.is_available, None)
+            await self._cluster.role_changes.wait_until(
+                lambda: log.is_available() or log.is_current_learner(), None
+            )
             with suppress(UnavailableError):
                 records[number] = await self._fetch_records(number, node_names)
         self._queue_rounds(records)
