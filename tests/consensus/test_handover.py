@@ -104,7 +104,7 @@ async def test_leader_resumes_if_its_successor_does_not_take_over(cluster):
 def test_only_replica_looks_for_no_successor_after_a_pause(monkeypatch):
     monkeypatch.setattr(handover, "get_monotonic_ms", itertools.count(step=1_000).__next__)
     log = Mock(is_leader=True, term=1, replica_index=0, voter_indexes=[0])
-    log.list_unsuspended_indexes.return_value = [0]
+    log.list_unsuspended_indexes.return_value, log.router.is_connected.return_value = [0], True
 
     async def run_for_a_minute():
         with suppress(TimeoutError):
