@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from contextlib import suppress
 from random import Random
 
 import pytest
@@ -113,6 +114,17 @@ def test_silent_node_is_avoided_although_each_call_is_cancelled_before_its_hedge
             loop.run_until_complete(asyncio.wait_for(call, timeout_seconds))
     read_status(loop, session)
     assert transport.called_names == ["a", "a", "a", "b"]
+
+
+def test_silent_node_is_avoided_although_congestion_delays_the_hedge_beyond_each_download(
+    loop, transport, session
+):
+    transport.latencies_ms["a"], session.is_congested = SILENT_MS, True
+    for _ in range(2):
+        call = session.call(NAMES, GET_DELTA, ObjectRead(0, 1, bytes(32)))
+        with suppress(TimeoutError):
+            loop.run_until_complete(asyncio.wait_for(call, 3))
+    assert transport.called_names == ["a", "b"]
 
 
 def test_long_poll_is_hedged_only_when_overdue_and_does_not_wait_again(loop, transport, session):

@@ -187,9 +187,9 @@ class CallSchedule:
                     self._suspects.clear_node(name)
         return now_ms - max(self._start_ms.pop(node_name), self._reply_due_ms)
 
-    def record_cancellation(self, now_ms: float) -> None:
-        """After one slow reply, each later call may be cancelled before its hedge is due."""
-        if self._start_ms and now_ms - self._silence_start_ms > self._timing.min_hedge_ms:
+    def record_cancellation(self, now_ms: float, max_silence_ms: float) -> None:
+        """After a slow reply, or on full links, each call may be cancelled before its hedge."""
+        if self._start_ms and now_ms - self._silence_start_ms > max_silence_ms:
             self._suspects.suspect_node(next(iter(self._start_ms)), now_ms)
 
     def record_failure(self, node_name: str, error: Exception, now_ms: float) -> None:

@@ -254,7 +254,7 @@ class _Call(Generic[RequestT, ReplyT]):
             self._start_due_attempts(get_monotonic_ms())
             return await self._outcome
         except asyncio.CancelledError:
-            self._schedule.record_cancellation(get_monotonic_ms())
+            self._schedule.record_cancellation(get_monotonic_ms(), self._session.min_hedge_ms)
             raise
         finally:
             self._cancel_timer()
