@@ -124,7 +124,7 @@ class Participant:
         download_limit: BandwidthLimit | None = None,
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.fixed_index
-        session = Session(transport, manifest.list_replica_names(), random, affinity=index)
+        session = Session(transport, resources.replica_names, random, affinity=index)
         _configure_session(session, manifest, manifest.policy.round_ms, 0)
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest, download_limit)
