@@ -16,6 +16,7 @@ from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.incidents import add_incident
 from tests.simulation.mirror import add_mirror, count_mirror_reads, disturb_cdn, stop_mirror
+from tests.simulation.node_changes import change_replicas, finish_node_changes, prepare_node_changes
 from tests.simulation.owner_orders import (
     amend_training,
     order_probation,
@@ -109,6 +110,13 @@ FEATURES = {
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
     "incident": Feature(1, (amend_training, add_data), add_incident),
+    "replica_changes": Feature(
+        1,
+        (change_replicas, change_replicas, change_replicas, take_backup, take_data_down),
+        prepare_node_changes,
+        continue_run=finish_node_changes,
+        finish_run=restore_backup,
+    ),
 }
 
 

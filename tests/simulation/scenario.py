@@ -5,7 +5,8 @@ import logging
 from contextlib import ExitStack
 from random import Random
 
-from roundledger.consensus.status import ReplicaHealth, ReplicaState
+from roundledger.consensus.status import ReplicaState
+from roundledger.protocol.nodes import parse_node_name
 from tests.simulation.archive import draw_backup_policy, list_backup_faults, provoke_evictions
 from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
@@ -112,8 +113,11 @@ class Scenario:
         status = simulation.processes[leader_name].call(
             simulation.nodes[leader_name].log.get_status
         )
-        for name, health in zip(simulation.replica_names, status.replicas, strict=True):
-            is_member = health == ReplicaHealth(ReplicaState.ACTIVE, status.last_index)
+        for name in simulation.replica_names:
+            health = status.replicas[parse_node_name(name).index :][:1]
+            is_member = [(i.state, i.durable_index) for i in health] == [
+                (ReplicaState.ACTIVE, status.last_index)
+            ]
             if name not in simulation.destroyed_names and not (
                 is_member and simulation.is_ready(name)
             ):

@@ -79,7 +79,7 @@ class Simulation(SimulatedCluster):
         if self.parent:
             self.parent.serve_verdicts(self)
         self.configuration = configuration
-        self.replica_names = self.run.manifest.list_replica_names()
+        self.follows_nodes = configuration.follows_nodes
         self.replica_settings = configuration.replica_settings
         self.aggregator_settings = configuration.aggregator_settings
         self.referee_settings = RefereeSettings(standby_delay_ms=20, records_loss=False)

@@ -51,6 +51,7 @@ _SECTIONS = {
         "withdraw": ("orders:withdraw_rounds", "Tell users not to use some checkpoints."),
         "data": ("takedowns:app", "Find, exclude or erase documents of the dataset."),
         "amend": ("amendments:app", "Change audits, timing, the schedule, referees or keys."),
+        "servers": ("servers:app", "Add or remove replicas and aggregators."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
         "loadtest": ("loadtest:run_loadtest", "Rehearse a run under load and faults."),
     },
