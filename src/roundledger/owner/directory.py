@@ -89,7 +89,8 @@ class RunDirectory:
 
     def read_nodes(self) -> NodeSet:
         """Return the replicas and aggregators as the last `servers` command found them."""
-        return read_node_set(FileDisk(self.path), self.read_run())
+        run = self.read_run()  # It raises before `FileDisk` would create a missing directory.
+        return read_node_set(FileDisk(self.path), run)
 
     def list_replica_names(self) -> list[str]:
         """Return the replicas of urls.toml, but for those that are known to have no vote."""

@@ -119,8 +119,10 @@ def check_declaration(loss: DeclaredLoss, processes: Sequence[Survivor | None]) 
     nonces = tuple(item.incarnation.nonce if item else UNUSED_NONCE for item in processes)
     if nonces != loss.nonces or not survivors:
         raise InvalidRequestError("a replica has started or stopped meanwhile; repeat the command")
-    # It wins the election, so its log is the one that remains.
-    best = max(survivors.values(), key=lambda item: item.last)
+    # It wins the election, so its log is the one that remains. A learner never campaigns.
+    _, best = max(
+        survivors.items(), key=lambda pair: (pair[0] in pair[1].voter_indexes, pair[1].last)
+    )
     unsuspended, majority = set(best.unsuspended_indexes), compute_majority(len(best.voter_indexes))
     unproven = {
         i for i, item in survivors.items() if item.incarnation.is_copy or item.incarnation.is_new

@@ -15,7 +15,8 @@ from roundledger.protocol.api.servers import (
     ReplicaReport,
     ReplicaReports,
 )
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, VerificationError
+from roundledger.protocol.node_set import verify_node_orders
 from roundledger.protocol.nodes import (
     AddNode,
     ChangeReplicas,
@@ -68,7 +69,7 @@ class VoterChanges:
             while True:
                 table.follow_ledger(state)  # Also as a learner, which never serves.
                 indexes = [parse_node_name(name).index for name in self._cluster.replica_names]
-                log.set_replicas(indexes, list(state.nodes.replica_keys))
+                log.set_replicas(indexes, self._list_ordered_voters())
                 await self._store_floor()
                 if log.is_leaving_leader():
                     await self._handover.leave_leadership()
@@ -97,6 +98,16 @@ class VoterChanges:
         is_new = order.body.sequence_number > state.nodes.last_number
         if is_new and (cause := reports.explain_untimely_order(state.nodes, action)):
             raise InvalidRequestError(f"the replicas cannot change yet: {cause}")
+
+    def _list_ordered_voters(self) -> list[int]:
+        """No other replica checks a leader's change, so it rests on the owner's signatures."""
+        nodes = self._applier.state.nodes
+        if list(nodes.replica_keys) != self._log.voter_indexes and self._log.is_ready_leader():
+            try:
+                nodes = verify_node_orders(self._cluster.context.run, nodes.orders)
+            except VerificationError as error:
+                raise CorruptMemoryError(f"an order about nodes has changed: {error}") from error
+        return list(nodes.replica_keys)
 
     async def _store_floor(self) -> None:
         context, change_count = self._cluster.context, self._log.count_committed_changes()
