@@ -342,17 +342,19 @@ class LocalCluster:
         quorum_groups = [self.directory.list_replica_names(), *stripe_groups]
         deadline = loop.time() + DEFAULT_TIMEOUT_SECONDS
         logged_problems: set[tuple[str, str]] = set()
+        # A learner is never ready.
+        names = [*quorum_groups[0], *(i for i in self.nodes if not i.startswith(NodeRole.REPLICA))]
         while True:
-            results = await asyncio.gather(*map(self._probe_readiness, self.nodes))
-            problems = {name: item for name, item in zip(self.nodes, results, strict=True) if item}
+            results = await asyncio.gather(*map(self._probe_readiness, names))
+            problems = {name: item for name, item in zip(names, results, strict=True) if item}
             crashes = {
                 name: self._describe_crash(self.nodes[name])
                 for name in problems
                 if self.nodes[name].crash_count >= MAX_START_CRASH_COUNT
             }
-            for names in quorum_groups:
-                failed_names = [name for name in names if name in crashes]
-                if len(names) - len(failed_names) < compute_majority(len(names)):
+            for group in quorum_groups:
+                failed_names = [name for name in group if name in crashes]
+                if len(group) - len(failed_names) < compute_majority(len(group)):
                     raise ClusterError(crashes[failed_names[0]])
             if problems.keys() == crashes.keys() or loop.time() > deadline:
                 return problems | crashes

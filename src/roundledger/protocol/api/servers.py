@@ -33,6 +33,8 @@ class ReplicaReports(Message, frozen=True):
     voter_indexes: tuple[Unsigned, ...]
     # Of the changes of those voters.
     change_count: Unsigned
+    # The voters for which a cold quorum waits.
+    unsuspended_indexes: tuple[Unsigned, ...]
     # Of the replicas that answer.
     replicas: tuple[ReplicaReport, ...]
 
@@ -70,8 +72,12 @@ class ReplicaReports(Message, frozen=True):
                 causes[item.replica_index] = "is still copying old records"
             else:
                 del causes[item.replica_index]
-        has_majority = len(voter_indexes) - len(causes) >= compute_majority(len(voter_indexes))
-        if has_majority and causes.keys() <= set(self.voter_indexes):
+        ready, majority = {*voter_indexes} - causes.keys(), compute_majority(len(voter_indexes))
+        # A new voter is not active yet, so it helps only in a cold quorum.
+        has_quorum = len(ready.intersection(self.voter_indexes)) >= majority or (
+            len(ready) >= majority and causes.keys().isdisjoint(self.unsuspended_indexes)
+        )
+        if has_quorum and causes.keys() <= set(self.voter_indexes):
             return None
         return "; ".join(f"{_format_names({index})} {cause}" for index, cause in causes.items())
 

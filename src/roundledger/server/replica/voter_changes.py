@@ -56,7 +56,7 @@ class VoterChanges:
         self._history = history
         self._handover = handover
         self._reports: Batcher[None] = Batcher(self._collect_reports)
-        self._latest_reports = ReplicaReports((), 0, ())
+        self._latest_reports = ReplicaReports((), 0, (), ())
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(GET_REPLICA_REPORTS, self._get_reports)
@@ -140,7 +140,9 @@ class VoterChanges:
 
         replies = await run_concurrently(map(fetch_report, self._cluster.replica_names))
         self._latest_reports = ReplicaReports(
-            *log.describe_committed_voters(), tuple(filter(None, replies))
+            *log.describe_committed_voters(),
+            tuple(log.list_unsuspended_indexes()),
+            tuple(filter(None, replies)),
         )
 
     async def _report_replica(self, request: Read) -> ReplicaReport:

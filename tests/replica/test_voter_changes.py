@@ -1,0 +1,206 @@
+"""Replicas join and leave a simulated cluster, by the steps of `roundledger servers`."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.consensus.settings import LogSettings
+from roundledger.owner.lost_replicas import declare_lost
+from roundledger.owner.replica_changes import ReplicaChanger
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
+from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
+from roundledger.protocol.certificates import Cosignature, Cosigned
+from roundledger.protocol.history import ChainLink
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.orders import Order
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.server.node_table import write_node_set
+from roundledger.server.replica.log.endpoints import COPY_ENTRIES
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.verify.certificates import verify_certificate
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import SimulatedLoop, wait_until
+from tests.support.nodes import build_addition, build_removal, build_voter_change
+from tests.support.runs import build_test_run, derive_key
+
+
+class ChangingCluster(SimulatedCluster):
+    def __init__(self):
+        super().__init__(SimulatedLoop(0), build_test_run(PolicyV2(round_ms=1_000, window_ms=0)))
+        self.replica_settings = ReplicaSettings(
+            snapshot_interval_entries=8,
+            log=LogSettings(suspend_timeout_ms=5_000, scrub_interval_ms=100),
+        )
+        self.follows_nodes = True
+        self.session, self.order_count = self.create_session("owner"), 0
+        self.changer = ReplicaChanger(
+            self.session, self.fetch_nodes, self.issue_action, lambda _: None, timeout_ms=3_000
+        )
+
+    async def fetch_nodes(self):
+        await self.wait_for_state(lambda state: len(state.orders) == self.order_count)
+        return self.observer.state.nodes
+
+    def sign_action(self, action):
+        return self.keyed_run.owner_key.sign(self.run.run_id, Order(self.order_count + 1, action))
+
+    async def issue_action(self, action):
+        await self.session.call_replica(SUBMIT_ORDER, OrderRequest(self.sign_action(action)))
+        self.order_count += 1
+        self.voter_names[:] = (await self.fetch_nodes()).voter_names
+
+    async def add_learner(self, name):
+        self.add_machine(name)
+        await self.issue_action(build_addition(name))
+        write_node_set(self.node_disks[name], self.run, await self.fetch_nodes())
+        self.start_node(name)
+
+    async def add_voter(self, name):
+        await self.add_learner(name)
+        await self.changer.promote_replica(name)
+
+    async def finalize_round(self):
+        """Return the certificate of a round that opens after this call."""
+        round_number = self.observer.state.last_opened_round + 1
+        await self.wait_for_state(lambda state: state.final_round >= round_number)
+        reply = await self.session.call_replica(GET_CERTIFICATE, CertificateRead())
+        verify_certificate(reply.certificate, self.run.manifest.owner_key)
+        return reply.certificate
+
+    def find_leader(self):
+        replicas = (self.nodes[name] for name in self.voter_names if name in self.nodes)
+        return next(node for node in replicas if node.log.is_leader)
+
+
+def simulate(scenario):
+    def run_test(monkeypatch):
+        # A learner that starts from a snapshot then lacks old entries.
+        monkeypatch.setattr("roundledger.storage.record_log.RECORDS_PER_SEGMENT", 4)
+        cluster = ChangingCluster()
+
+        async def run_cluster():
+            cluster.start_nodes()
+            cluster.start_participant(0)
+            await cluster.finalize_round()
+            await scenario(cluster)
+
+        cluster.loop.run(run_cluster())
+
+    return run_test
+
+
+@simulate
+async def test_replica_that_was_down_finds_a_leader_that_it_has_never_known(cluster):
+    cluster.kill_process("replica-0")
+    # Until replica-0 is suspended, four voters would have no quorum, and no certificates.
+    with pytest.raises(UnavailableError, match="replica-0 does not answer"):
+        await cluster.add_voter("replica-3")
+    await asyncio.sleep(2)
+    await cluster.changer.promote_replica("replica-3")
+    await cluster.add_voter("replica-4")
+    for name in "replica-1", "replica-2":
+        await cluster.changer.remove_node(name)
+    cluster.start_node("replica-0")
+    await wait_until(lambda: cluster.is_ready("replica-0"))
+    cluster.kill_process("replica-3")
+    certificate = await cluster.finalize_round()
+    assert [item.replica_index for item in certificate.cosignatures] == [0, 4]
+
+
+@simulate
+async def test_learner_gets_no_vote_while_it_lacks_old_entries(cluster):
+    await cluster.finalize_round()
+
+    def block_copies(source, target, endpoint, message_type, data):
+        return b"" if endpoint is COPY_ENTRIES else data
+
+    cluster.network.message_editors.append(block_copies)
+    with pytest.raises(UnavailableError, match="replica-3 is still copying old records"):
+        await cluster.add_voter("replica-3")
+    with pytest.raises(InvalidRequestError, match="cannot change yet"):
+        await cluster.issue_action(build_voter_change(0, 1, 2, 3))
+    cluster.network.message_editors.clear()
+    cluster.changer.timeout_ms = 300_000
+    await cluster.changer.promote_replica("replica-3")
+    assert len((await cluster.finalize_round()).cosignatures) == 3
+
+
+@simulate
+async def test_voter_stays_while_the_others_are_no_majority(cluster):
+    cluster.kill_process("replica-1")
+    with pytest.raises(InvalidRequestError, match="replica-1 does not answer"):
+        await cluster.issue_action(build_voter_change(0, 1))
+    await cluster.changer.remove_node("replica-1")
+    with pytest.raises(InvalidRequestError, match="at least 2"):
+        await cluster.issue_action(build_voter_change(0))
+    await cluster.finalize_round()
+
+
+@simulate
+async def test_change_is_incomplete_until_a_majority_has_stored_its_floor(cluster):
+    cluster.node_disks["replica-0"].failure_rate = 1.0
+    with pytest.raises(UnavailableError, match="replica-0 must first record"):
+        await cluster.changer.remove_node("replica-2")
+    with pytest.raises(InvalidRequestError, match="replica-0 must first record"):
+        await cluster.issue_action(build_removal("replica-2"))
+    cluster.node_disks["replica-0"].failure_rate = 0.0
+    await cluster.changer.remove_node("replica-2")
+    cluster.kill_process("replica-0")
+    cluster.start_node("replica-0")
+    await wait_until(lambda: cluster.is_ready("replica-0"))
+    assert cluster.nodes["replica-0"].log.floor == 1
+
+
+@simulate
+async def test_added_voter_can_be_declared_lost(cluster):
+    await cluster.add_voter("replica-3")
+    await cluster.changer.remove_node("replica-0")
+    await cluster.add_learner("replica-4")
+    for name in (names := [name for name in cluster.nodes if name != "replica-0"]):
+        cluster.kill_process(name)
+    for name in sorted({*names} - {"replica-3"}):
+        cluster.start_node(name)
+    await asyncio.sleep(10)
+    assert not cluster.is_ready("replica-1")
+    assert await declare_lost(cluster.session, cluster.run, cluster.keyed_run.owner_key, [3])
+    await cluster.finalize_round()
+
+
+@simulate
+async def test_wrong_value_in_the_leader_removes_no_voter(cluster):
+    cluster.kill_process("participant-0")
+    await asyncio.sleep(3)
+    leader = cluster.find_leader()
+    nodes = leader.state.nodes
+    voters = [voter for voter in nodes.voters if voter.index != (leader.log.replica_index + 1) % 3]
+    leader.state.nodes = replace(nodes, voters=tuple(voters))
+    await asyncio.sleep(0.25)
+    leader.state.nodes = nodes
+    assert leader.log.count_committed_changes() == 0
+
+
+@simulate
+async def test_certificate_of_later_voters_contradicts_a_restored_ledger(cluster):
+    finalization = (await cluster.finalize_round()).finalization
+    link = ChainLink(finalization.as_of.log_index + 1_000, finalization.as_of.chain_digest)
+    later = replace(
+        finalization, as_of=link, orders=(cluster.sign_action(build_voter_change(2, 3, 4)),)
+    )
+    signatures = (derive_key("replica", i).sign(cluster.run.run_id, later) for i in (3, 4))
+    cosigned = Cosigned(later, tuple(map(Cosignature, (3, 4), (i.signature for i in signatures))))
+    reply = await cluster.session.call_replica(PRESENT_CERTIFICATE, PresentRequest(cosigned))
+    assert reply.is_contradicted
+
+
+@simulate
+async def test_certificate_of_former_voters_is_no_error(cluster):
+    certificate = await cluster.finalize_round()
+    await cluster.add_voter("replica-3")
+    # Whoever has the keys of former voters may have made it up.
+    forged = replace(certificate.finalization, as_of=ChainLink(10_000, cluster.run.run_id))
+    signatures = (key.sign(cluster.run.run_id, forged) for key in cluster.keyed_run.replica_keys)
+    cosigned = Cosigned(forged, tuple(map(Cosignature, (0, 1), (i.signature for i in signatures))))
+    reply = await cluster.session.call_replica(PRESENT_CERTIFICATE, PresentRequest(cosigned))
+    assert not reply.is_contradicted
