@@ -1,8 +1,10 @@
 import asyncio
 import gc
+import itertools
 import socket
 import ssl
 import struct
+import time
 from contextlib import nullcontext, suppress
 
 import aiohappyeyeballs
@@ -189,6 +191,34 @@ def test_damaged_and_incomplete_records_affect_no_other_connection(tmp_path):
                 assert await fixture.call(ECHO, request) == request
 
     asyncio.run(scenario())
+
+
+def test_cancelling_a_connection_whose_handshake_has_just_ended_logs_no_error(tmp_path, caplog):
+    async def cancel_call(urls, iteration_count):
+        """Each iteration of this event loop lasts long enough for the server to answer."""
+
+        def run_iteration():
+            time.sleep(0.02)
+            if next(iteration_numbers) == iteration_count:
+                call.cancel()
+
+        loop, iteration_numbers = asyncio.get_running_loop(), itertools.count(1)
+        async with HttpTransport(urls, TRUST, download_bytes_per_second=1e9) as transport:
+            call = loop.create_task(
+                transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            )
+            with socket.socket(type=socket.SOCK_DGRAM) as writable_socket:
+                loop.add_writer(writable_socket, loop.call_soon, run_iteration)
+                await asyncio.wait([call])
+                loop.remove_writer(writable_socket)
+
+    async def scenario():
+        async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
+            for count in range(3, 7):
+                await asyncio.to_thread(uvloop.run, cancel_call(fixture.transport.node_urls, count))
+
+    uvloop.run(scenario())
+    assert not [record for record in caplog.records if record.exc_info]
 
 
 # The large reply also exceeds what TLS and aiohttp read ahead, or it could arrive whole at once.

@@ -160,6 +160,8 @@ class _ChunkedBody(aiohttp.Payload):
             await self._record_progress(len(chunk))
             await writer.write(chunk)
             self.unsent_bytes -= len(chunk)
+            # A lost TLS connection takes every write, and logs it, until this task suspends.
+            await asyncio.sleep(0)
 
 
 class Exchange:

@@ -1,6 +1,7 @@
 """TLS contexts for clients and nodes, and the rule that plaintext stays on loopback."""
 
 import ipaddress
+import logging
 import re
 import socket
 import ssl
@@ -102,7 +103,15 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def _is_actionable(record: logging.LogRecord) -> bool:
+    """uvloop closes a cancelled connection, and then still tries to end its TLS handshake."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed = isinstance(error, RuntimeError) and "the handler is closed" in str(error)
+    return not (is_closed and str(record.msg).startswith("Fatal error on SSL protocol"))
+
+
 def _create_context(protocol: int) -> ssl.SSLContext:
+    logging.getLogger("asyncio").addFilter(_is_actionable)
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     if LIMITS_KEY_EXCHANGE:
