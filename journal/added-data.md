@@ -23,4 +23,7 @@
 
 **Found on the way.** The check of a successor refused any dataset equal to the parent's once anything was excluded, which is wrong if only added data was. A test that injected a fault into the checker's program lost it in amended rounds, because those derive their program again.
 
+**On real processes.** A run that release 0.3.0 had created, with three machines and two volunteers, took seven additions while its rounds continued, one of them while an aggregator was stopped; that one fetched its copy afterwards.
+Adding 60 MB of text took 7 s on shared cores. `watch` re-executed its samples, and `replay --reexecute` all 55 rounds.
+
 **Tests.** `tests/{referee,owner,integration/llama}/test_added_data.py`, `tests/training/test_mixing.py`, and the simulator's features `owner_orders`, `restores` and `incident`.

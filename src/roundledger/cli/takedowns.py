@@ -72,7 +72,6 @@ def add_data(
     owner, field_name = Owner(directory), text_field or _read_text_field(directory)
     addition, weight_ppm = DatasetAddition(owner, print_notes), round(weight * MAX_WEIGHT_PPM)
     prepare_signing(owner, None)
-    print_notes("Once a run has added data, it refuses volunteers of releases before 0.4.0.")
     confirm_action(f"Publish these files, and take {weight:.2%} of the samples", is_confirmed)
     dataset = query_cluster(
         owner.directory, lambda session: addition.write_dataset(session, data, field_name)
