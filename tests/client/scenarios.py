@@ -26,7 +26,15 @@ def build_decoder_recipe(stripe_count=1):
     return build_recipe("decoder", SMALL_DECODER, TEST_TEXT, stripe_count=stripe_count)
 
 
-def create_cluster(seed=0, *, recipe=None, replica_count=3, policy_type=Policy, **policy_fields):
+def create_cluster(
+    seed=0,
+    *,
+    recipe=None,
+    replica_count=3,
+    policy_type=Policy,
+    upper_step_factor=0,
+    **policy_fields,
+):
     defaults = {
         "round_ms": ROUND_MS,
         "window_ms": ROUND_MS,
@@ -35,7 +43,13 @@ def create_cluster(seed=0, *, recipe=None, replica_count=3, policy_type=Policy, 
         "move_timeout_ms": ROUND_MS,
     }
     policy = policy_type(**(defaults | policy_fields))
-    keyed_run = build_test_run(policy, recipe=recipe, replica_count=replica_count, seed=seed)
+    keyed_run = build_test_run(
+        policy,
+        recipe=recipe,
+        replica_count=replica_count,
+        seed=seed,
+        upper_step_factor=upper_step_factor,
+    )
     return SimulatedCluster(SimulatedLoop(seed), keyed_run)
 
 

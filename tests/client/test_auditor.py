@@ -100,11 +100,11 @@ def test_download_for_a_withdrawn_audit_does_not_block_later_audits(monkeypatch)
     cluster = create_cluster(last_round=8, start_host_count=3)
     load_inputs, stalled_slots = ParticipantContext.load_inputs, []
 
-    async def stall_first_load(context, slot, stripe_weights):
+    async def stall_first_load(context, slot, *digests):
         if context.participant_index == AUDITOR_INDEXES[0] and not stalled_slots:
             stalled_slots.append(slot)
             await asyncio.Future()
-        return await load_inputs(context, slot, stripe_weights)
+        return await load_inputs(context, slot, *digests)
 
     async def run_scenario():
         cluster.start_nodes()
@@ -199,10 +199,10 @@ def test_failed_download_is_retried_while_the_ledger_is_idle(monkeypatch):
     cluster = create_cluster(last_round=1, audit_timeout_ms=10**9)
     load_inputs, repair_time = ParticipantContext.load_inputs, 20
 
-    async def fail_until_repair(context, slot, stripe_weights):
+    async def fail_until_repair(context, slot, *digests):
         if cluster.loop.time() < repair_time:
             raise VerificationError("the download does not match its digest")
-        return await load_inputs(context, slot, stripe_weights)
+        return await load_inputs(context, slot, *digests)
 
     async def run_scenario():
         cluster.start_nodes()

@@ -66,7 +66,7 @@ def test_older_audit_precedes_the_slot_while_that_has_slack(
 def test_urgent_audit_starts_however_many_are_suspended():
     started_rounds, active_rounds = [], set()
 
-    async def load_inputs(slot, stripe_weights):
+    async def load_inputs(slot, stripe_weights, named_digest):
         started_rounds.append(slot.round_number)
         active_rounds.add(slot.round_number)
         try:

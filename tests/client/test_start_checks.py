@@ -59,12 +59,12 @@ def test_reference_whose_data_is_removed_meanwhile_is_given_up(monkeypatch):
     cluster = create_cluster(policy_type=PolicyV2, start_host_count=1)
     load_inputs, lost_slots = ParticipantContext.load_inputs, []
 
-    async def fail_first_reference(context, slot, stripe_weights):
+    async def fail_first_reference(context, slot, *digests):
         if context.participant_index == 1 and slot.host_index == 0:
             lost_slots.append(slot)
             if slot == lost_slots[0]:
                 raise NotFoundError("the owner has removed chunk_index=0")
-        return await load_inputs(context, slot, stripe_weights)
+        return await load_inputs(context, slot, *digests)
 
     async def run_scenario():
         cluster.start_nodes()

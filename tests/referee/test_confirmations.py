@@ -34,8 +34,8 @@ async def wait_for_rounds(round_count):
 async def can_volunteer_start(cluster):
     volunteer = ManualAuditor(cluster, CHALLENGER)
 
-    async def execute_slot(slot, stripe_weights):
-        inputs = await volunteer.load_inputs(slot, stripe_weights)
+    async def execute_slot(slot, stripe_weights, named_digest):
+        inputs = await volunteer.load_inputs(slot, stripe_weights, named_digest)
         return execute_contribution(volunteer.program, slot, *inputs)
 
     reader, final_round = Reader(volunteer.session), cluster.observer.state.final_round

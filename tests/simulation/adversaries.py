@@ -7,6 +7,7 @@ from roundledger.client.host import build_header
 from roundledger.client.runner import ProgramRunner
 from roundledger.harness.behaviors.base import Behavior, RoundRangeBehavior, RunnerWrapper
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.amendments import get_work_factor
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import RequestError
@@ -55,7 +56,8 @@ class _EquivocatingRunner(RunnerWrapper):
             fake = await faulty.execute_slot(slot, weights, dataset)
             header = build_header(self.run.run_id, slot, self.context.participant_index, fake)
             known = self.context.resources.exclusions.amendments
-            digest = known.select_round(slot.round_number).compute_named_digest()
+            is_upper = get_work_factor(dataset.training) > 1
+            digest = known.select_level(slot.round_number, is_upper).compute_named_digest()
             signed_header = self.context.signing_key.sign(self.run.run_id, header, digest)
             tree = MerkleTree(fake.stripe_digests)
             for index, payload in enumerate(fake.stripe_payloads):

@@ -5,7 +5,16 @@ from dataclasses import dataclass
 from roundledger.protocol.beacon import BeaconChain, build_beacon_chain
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.enrollment import Invite, InviteHolder, build_enrollment, build_invite_id
-from roundledger.protocol.manifest import Manifest, ManifestV2, Policy, PolicyV2, Run, sign_manifest
+from roundledger.protocol.manifest import (
+    Manifest,
+    ManifestExtensions,
+    ManifestV2,
+    Policy,
+    PolicyV2,
+    Run,
+    add_extensions,
+    sign_manifest,
+)
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import SigningKey
 from roundledger.training.aggregation import compute_initial_checkpoint
@@ -60,7 +69,14 @@ class KeyedRun:
 
 
 def build_test_run(
-    policy=None, *, recipe=None, text=TEST_TEXT, replica_count=3, stripe_groups=None, seed=0
+    policy=None,
+    *,
+    recipe=None,
+    text=TEST_TEXT,
+    replica_count=3,
+    stripe_groups=None,
+    seed=0,
+    **extensions,
 ):
     """Return a run of a small synthetic program, unless `recipe` (built on `text`) is given.
 
@@ -86,4 +102,5 @@ def build_test_run(
         beacon_commitment=beacon.commitment,
         policy=policy or Policy(),
     )
+    manifest = add_extensions(manifest, ManifestExtensions(**extensions))
     return KeyedRun(sign_manifest(manifest, owner_key), text, owner_key, replica_keys, beacon)

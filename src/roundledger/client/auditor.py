@@ -15,7 +15,12 @@ from roundledger.client.priorities import LoadPriorities
 from roundledger.client.reader import Reader
 from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
-from roundledger.protocol.amendments import Training, hash_pass_inputs, hash_training
+from roundledger.protocol.amendments import (
+    Training,
+    get_work_factor,
+    hash_pass_inputs,
+    hash_training,
+)
 from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
 from roundledger.protocol.api.disputes import SUBMIT_HINT, Hint, HintRequest
 from roundledger.protocol.api.participation import (
@@ -66,9 +71,9 @@ MIN_HINTED_ROUND_FRACTION = 1 / 10
 MIN_HINTED_EXECUTION_MS = 250
 
 
-def needs_head_start(engine: ComputeEngine, round_ms: int) -> bool:
+def needs_head_start(engine: ComputeEngine, round_ms: int, work_factor: int = 1) -> bool:
     """Return whether executions take so long that the referee should not wait for a challenge."""
-    execution_ms = 1000 * engine.estimate_speed().contribution_seconds
+    execution_ms = 1000 * work_factor * engine.estimate_speed().contribution_seconds
     return execution_ms >= max(MIN_HINTED_EXECUTION_MS, MIN_HINTED_ROUND_FRACTION * round_ms)
 
 
@@ -115,9 +120,10 @@ async def _submit_challenge(
 
 
 async def _load_and_reexecute(
-    context: ParticipantContext, header: Header, stripe_weights: tuple[Digest, ...]
+    context: ParticipantContext, signed_header: SignedHeader, stripe_weights: tuple[Digest, ...]
 ) -> Execution | None:
-    inputs = await context.load_inputs(header.slot, stripe_weights)
+    header = signed_header.body
+    inputs = await context.load_inputs(header.slot, stripe_weights, signed_header.exclusions_digest)
     with context.resources.discard_corrupt_inputs():
         return await reexecute_header(context, header, inputs)
 
@@ -127,7 +133,7 @@ async def audit_contribution(
 ) -> bool:
     """Return whether a contribution of the lineage is correct, and challenge it if it is not."""
     header, stripe_weights = await _fetch_contribution(context, round_number, host_index)
-    attempt = partial(_load_and_reexecute, context, header.body, stripe_weights)
+    attempt = partial(_load_and_reexecute, context, header, stripe_weights)
     try:
         execution = await attempt()
     except VerificationError:
@@ -306,20 +312,23 @@ class Auditor:
     async def _attempt_audit(self, audit: _Audit) -> Execution | None:
         audit.attempt_count += 1
         self._change_event.set()
-        header = audit.task.header.body
-        load_inputs = partial(self._context.load_inputs, header.slot, audit.task.stripe_weights)
-        send_hints, resources = partial(self._send_hints, audit.task), self._context.resources
+        header, named_digest = audit.task.header.body, audit.task.header.exclusions_digest
+        load_inputs = partial(
+            self._context.load_inputs, header.slot, audit.task.stripe_weights, named_digest
+        )
+        resources = self._context.resources
         reservation = resources.weights_cache.reservations.reserve_base(
             header.slot.base_digest, 2 * resources.round_ms
         )
         async with reservation if resources.program.reads_weights else nullcontext():
             inputs = await self._loads.load_in_background(load_inputs)
+            send_hints = partial(self._send_hints, audit.task, get_work_factor(inputs[1].training))
             return await reexecute_header(self._context, header, inputs, send_hints)
 
-    def _send_hints(self, task: AuditTask) -> None:
+    def _send_hints(self, task: AuditTask, work_factor: int) -> None:
         """Let the referees start while this machine repeats its execution. Nothing is retried."""
         context = self._context
-        if not needs_head_start(context.engine, context.resources.round_ms):
+        if not needs_head_start(context.engine, context.resources.round_ms, work_factor):
             return
         hint = Hint(
             auditor_index=context.participant_index,

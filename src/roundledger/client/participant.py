@@ -7,7 +7,6 @@ bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 import asyncio
 from collections.abc import Callable
 from enum import StrEnum
-from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -304,16 +303,16 @@ class Participant:
         if self._is_release_known:
             return
 
-        async def load_inputs(
-            slot: Slot, stripe_weights: tuple[Digest, ...]
-        ) -> tuple[Weights, Dataset]:
-            try:
-                return await context.load_inputs(slot, stripe_weights)
-            except NotFoundError as error:
-                raise _ReferenceLostError(str(error)) from error
+        async def execute_slot(
+            slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
+        ) -> Execution:
+            async def load_inputs() -> tuple[Weights, Dataset]:
+                try:
+                    return await context.load_inputs(slot, stripe_weights, named_digest)
+                except NotFoundError as error:
+                    raise _ReferenceLostError(str(error)) from error
 
-        async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
-            inputs = await context.retry_computation(partial(load_inputs, slot, stripe_weights))
+            inputs = await context.retry_computation(load_inputs)
             runner = ProgramRunner(context.resources.program, context.engine)
             return await runner.execute_slot(slot, *inputs)
 

@@ -5,13 +5,13 @@ Colluders can finalize fakes, so references are drawn at random and one match pa
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Iterable, Sequence
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from roundledger.client.reader import Reader
 from roundledger.protocol.api.reads import RoundReply
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.checkpoints import build_checkpoint
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run
@@ -39,6 +39,19 @@ class Reference(NamedTuple):
     slot: Slot
     stripe_weights: tuple[Digest, ...]
     result: SlotResult
+    # The `exclusions_digest` of the slot's header, which tells its level.
+    named_digest: Digest | None = None
+
+    @classmethod
+    def from_header(cls, signed: SignedHeader, stripe_weights: tuple[Digest, ...]) -> Self:
+        header = signed.body
+        return cls(
+            header.slot, stripe_weights, get_claimed_result(header), signed.exclusions_digest
+        )
+
+
+# It takes a reference's `slot`, `stripe_weights` and `named_digest`.
+ExecuteSlot = Callable[[Slot, tuple[Digest, ...], Digest | None], Awaitable[Execution]]
 
 
 async def fetch_base_weights(
@@ -51,11 +64,11 @@ async def fetch_base_weights(
     return (await reader.fetch_checkpoint(manifest, parent_round, epoch)).stripe_weights
 
 
-def shuffle_by_executor(headers: Iterable[Header], random: Random) -> list[Header]:
+def shuffle_by_executor(headers: Iterable[SignedHeader], random: Random) -> list[SignedHeader]:
     """Return one random header of each executor, in a random order."""
     shuffled = list(headers)
     random.shuffle(shuffled)
-    distinct = list({header.executor_index: header for header in shuffled}.values())
+    distinct = list({header.body.executor_index: header for header in shuffled}.values())
     random.shuffle(distinct)
     return distinct
 
@@ -83,19 +96,22 @@ async def _iterate_references(
     for round_number in (*recent, *sorted(sample, reverse=True)):
         reply = await reader.fetch_round(round_number)
         host_indexes = set(reply.reexecuted_hosts)
-        audited = (item.body for item in reply.headers if item.body.slot.host_index in host_indexes)
-        untried = (header for header in audited if header.executor_index not in tried_indexes)
+        audited = (item for item in reply.headers if item.body.slot.host_index in host_indexes)
+        untried = (item for item in audited if item.body.executor_index not in tried_indexes)
         shuffled = shuffle_by_executor(untried, random)
-        for header in sorted(shuffled, key=lambda item: item.slot in tried_slots):
+        for header in sorted(shuffled, key=lambda item: item.body.slot in tried_slots):
             if len(tried_indexes) == max_count:
                 break
             if takedowns and reads_chunks(
-                program, header.slot, takedowns.amendments, takedowns.removed.ranges
+                program,
+                header.body.slot,
+                takedowns.amendments.select_header(header),
+                takedowns.removed.ranges,
             ):
                 continue
-            tried_indexes.add(header.executor_index)
+            tried_indexes.add(header.body.executor_index)
             stripe_weights = await fetch_base_weights(reader, run.manifest, reply)
-            yield Reference(header.slot, stripe_weights, get_claimed_result(header))
+            yield Reference.from_header(header, stripe_weights)
         if len(tried_indexes) == max_count or (is_referee and tried_indexes):
             return
 
@@ -105,7 +121,7 @@ async def verify_against_references(
     program: Program,
     reader: Reader,
     final_round: int,
-    execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
+    execute_slot: ExecuteSlot,
     fallbacks: Sequence[Reference] = (),
     *,
     is_referee: bool = False,
@@ -118,8 +134,9 @@ async def verify_against_references(
     """
 
     async def is_reproduced(reference: Reference) -> bool:
-        execution = await execute_slot(reference.slot, reference.stripe_weights)
-        return execution.compute_result(run.run_id, reference.slot) == reference.result
+        slot, stripe_weights, result, named_digest = reference
+        execution = await execute_slot(slot, stripe_weights, named_digest)
+        return execution.compute_result(run.run_id, slot) == result
 
     mismatches = []
     async for reference in _iterate_references(

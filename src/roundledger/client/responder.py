@@ -76,7 +76,11 @@ class DisputeResponder:
 
     async def _create_party(self) -> Party:
         context, slot = self._context, self._header.slot
-        weights, dataset = await context.load_inputs(slot, self._task.stripe_weights)
+        stripe_weights, named_digest = (
+            self._task.stripe_weights,
+            self._task.header.exclusions_digest,
+        )
+        weights, dataset = await context.load_inputs(slot, stripe_weights, named_digest)
         if isinstance(dataset, MappedDataset):
             # A fraud proof is checked without the ledger, so the excluded chunk itself would
             # disprove a true claim about this slot.

@@ -10,6 +10,7 @@ from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.memory_budget import MemoryBudget
 from roundledger.client.trace_files import TraceFiles
 from roundledger.dispute.party import WithdrawalError
+from roundledger.protocol.amendments import get_work_factor
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Computation, Execution, Progress, iterate_contribution
@@ -119,6 +120,7 @@ class ProgramRunner:
 
     async def execute_job(self, job: ComputeJob, weights: Weights, dataset: Dataset) -> Execution:
         """Run on the device with the fewest jobs that are at least as urgent."""
+        job = job._replace(work_factor=get_work_factor(dataset.training))
         devices = [_Device(self.program, self.engine, self._jobs), *self._extra_devices]
         program, engine, jobs = min(
             devices if job.purpose is Purpose.SLOT else reversed(devices),

@@ -45,7 +45,8 @@ class FinalSlotCheck:
                     continue
                 details = event.decode_details()
                 base_commit = details.final_round.base_commit or final_commits.get(number - 1)
-                items = dict(zip(details.headers, details.final_round.contributions, strict=True))
+                headers = (item.body for item in details.headers)
+                items = dict(zip(headers, details.final_round.contributions, strict=True))
                 for claim in self._claims.pop(number):
                     item = items.get(claim.header)
                     if not item or claim.final_slot != build_final_slot(state, base_commit, item):

@@ -17,7 +17,7 @@ from roundledger.ledger.certification import (
 )
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.certificates import Finalization
-from roundledger.protocol.contributions import Header, Slot, build_contribution_tree
+from roundledger.protocol.contributions import SignedHeader, Slot, build_contribution_tree
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
@@ -179,13 +179,15 @@ class SpanChecker:
             digests = (digest for step in path.steps for digest in step.stripe_deltas)
             if any(directory.get_lost_delta_path(digest).exists() for digest in digests):
                 self.unchecked_verdict_slots.append(slot)
-            elif not self._skip_if_removed(slot):
+            elif not self._skip_if_removed(slot, verdict.header.exclusions_digest):
                 self.recomputation.submit_verdict(log_index, verdict, path)
                 self.counts["referee_reexecutions"] += 1
 
-    def _skip_if_removed(self, slot: Slot) -> bool:
-        ranges = self._runner.context.dataset.removed.ranges
-        if is_removed := reads_chunks(self._program, slot, self.recomputation.exclusions, ranges):
+    def _skip_if_removed(self, slot: Slot, named_digest: Digest | None) -> bool:
+        if not (ranges := self._runner.context.dataset.removed.ranges):
+            return False
+        amendments = self.recomputation.exclusions.select_named(slot.round_number, named_digest)
+        if is_removed := reads_chunks(self._program, slot, amendments, ranges):
             self.skipped_slots.add(slot)
         return is_removed
 
@@ -209,7 +211,8 @@ class SpanChecker:
             audited_headers = [
                 item
                 for item in map(self._attach_passes, *columns)
-                if (is_pruned and not has_sums) or not self._skip_if_removed(item.header.slot)
+                if (is_pruned and not has_sums)
+                or not self._skip_if_removed(item.header.slot, item.named_digest)
             ]
         self.recomputation.amended_schedules = event.amended_schedules
         self.recomputation.submit_round(
@@ -228,14 +231,14 @@ class SpanChecker:
             self._unaudited_counts.update(event.unaudited_counts)
         if commit.round_number == self._certified.round_number:
             details = event.decode_details()
-            root = build_contribution_tree(self._run.run_id, details.headers).root
+            root = build_contribution_tree(self._run.run_id, (i.body for i in details.headers)).root
             self._certified_round = details.final_round, root
             self.get_certified_stripes = self.recomputation.latest_stripes
 
     def _attach_passes(
-        self, header: Header, contribution_id: ContributionId, contribution: FinalContribution
+        self, header: SignedHeader, contribution_id: ContributionId, contribution: FinalContribution
     ) -> AuditedHeader:
         by_auditor = self._knowledge_digests.pop(contribution_id, {})
         auditor_indexes = contribution.auditor_indexes if self._reexecute else ()
         standing = {index: by_auditor[index] for index in auditor_indexes}
-        return AuditedHeader(header, standing)
+        return AuditedHeader(header.body, standing, header.exclusions_digest)

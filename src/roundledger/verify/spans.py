@@ -18,7 +18,7 @@ from roundledger.ledger.state import Contribution, LedgerState, create_state
 from roundledger.protocol import entries
 from roundledger.protocol.amendments import Amendments
 from roundledger.protocol.audits import AuditPass
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
@@ -50,7 +50,7 @@ class RoundCommitted(Struct, frozen=True, tag=True):
 class FinalRoundDetails(Struct, frozen=True):
     final_round: FinalRound
     # Both are in the order of `final_round.contributions`.
-    headers: list[Header]
+    headers: list[SignedHeader]
     contribution_ids: list[ContributionId]
 
 
@@ -224,8 +224,11 @@ def _collect_signatures(
 
 
 def _describe_final_round(final_round: FinalRound, items: list[Contribution]) -> RoundFinalized:
-    headers = [item.header for item in items]
-    details = FinalRoundDetails(final_round, headers, [item.contribution_id for item in items])
+    signed_headers = [item.signed_header for item in items]
+    headers = [item.body for item in signed_headers]
+    details = FinalRoundDetails(
+        final_round, signed_headers, [item.contribution_id for item in items]
+    )
     update_digests = {header.slot.host_index: header.update_digest for header in headers}
     event = RoundFinalized(
         final_round.commit,

@@ -63,3 +63,8 @@ def names_slot_level(state, signed_header):
         return True
     names_upper = signed_header.exclusions_digest == round_.upper_level["named_digest"]
     return names_upper == (get_work_factor(round_, slot.host_index) > 1)
+
+
+def check_header_level(state, signed_header):
+    if not names_slot_level(state, signed_header):
+        raise RejectedCommandError("the header names another level than its slot has")

@@ -26,7 +26,7 @@ from tests.oracle.frozen.conditions import (
     find_seal_blocker,
     reject_if_blocked,
 )
-from tests.oracle.frozen.levels import build_upper_level, names_slot_level
+from tests.oracle.frozen.levels import build_upper_level, get_work_factor, names_slot_level
 from tests.oracle.frozen.lifecycle import RoundEvent, advance_phase
 from tests.oracle.frozen.state import (
     Contribution,
@@ -164,6 +164,8 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     for final_contribution in contributions:
         state.participants[final_contribution.host_index].credited_round_count += 1
         step_count = _get_local_steps(state, round_)
+        step_count *= get_work_factor(round_, final_contribution.host_index)
+        state.lineage_local_step_count += step_count
         state.participants[
             final_contribution.executor_index
         ].audits.executed_step_count += step_count
@@ -172,7 +174,6 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
         state.lineage_reexecuted_count += final_contribution.is_reexecuted
     state.lineage_contribution_count += len(contributions)
     state.final_step_count += bool(contributions)
-    state.lineage_local_step_count += len(contributions) * _get_local_steps(state, round_)
     base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
     if round_.loss_micronats is not None:

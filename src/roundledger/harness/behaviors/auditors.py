@@ -15,7 +15,7 @@ from roundledger.harness.behaviors.base import (
 )
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.ledger.transition import Outcome
-from roundledger.protocol.amendments import Training
+from roundledger.protocol.amendments import Training, get_work_factor
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_PASSES,
@@ -29,7 +29,7 @@ from roundledger.protocol.audits import (
     compute_knowledge_digest,
     get_claimed_result,
 )
-from roundledger.protocol.contributions import Header, hash_header
+from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Unsigned
 from roundledger.protocol.entries import RecordPasses
@@ -191,12 +191,17 @@ class _FaultyAuditor(RunnerWrapper):
         super().__init__(context)
         self._behavior = behavior
         self._runners: dict[Training, SlotRunner] = {}
+        # Of its audits of upper slots.
+        self._upper_slots: set[Slot] = set()
 
-    def choose_executor(self, header: Header) -> SlotRunner:
+    def choose_executor(self, header: Header, dataset: Dataset | None = None) -> SlotRunner:
         behavior, resources = self._behavior, self.context.resources
         if not behavior.includes_round(round_number := header.slot.round_number):
             return self.inner
-        training = resources.exclusions.amendments.select_round(round_number).training
+        if dataset and get_work_factor(dataset.training) > 1:
+            self._upper_slots.add(header.slot)
+        is_upper = header.slot in self._upper_slots
+        training = resources.exclusions.amendments.select_level(round_number, is_upper).training
         if training not in self._runners:
             program = resources.program.amend_training(training)
             faulty = corrupt_operation(program, behavior.step_index, behavior.operation_index)
@@ -215,7 +220,9 @@ class _FalseChallenger(_FaultyAuditor):
     async def reexecute_header(
         self, header: Header, weights: Weights, dataset: Dataset
     ) -> Execution:
-        return await self.choose_executor(header).reexecute_header(header, weights, dataset)
+        return await self.choose_executor(header, dataset).reexecute_header(
+            header, weights, dataset
+        )
 
     def get_dispute_program(self, header: Header) -> Program:
         return self.choose_executor(header).get_dispute_program(header)
@@ -232,7 +239,9 @@ class _Colluder(_FaultyAuditor):
     async def reexecute_header(
         self, header: Header, weights: Weights, dataset: Dataset
     ) -> Execution:
-        execution = await self.choose_executor(header).reexecute_header(header, weights, dataset)
+        execution = await self.choose_executor(header, dataset).reexecute_header(
+            header, weights, dataset
+        )
         if execution.compute_result(self.context.run.run_id, header.slot) == get_claimed_result(
             header
         ):

@@ -4,7 +4,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Annotated
 
-from msgspec import Meta, structs
+from msgspec import Meta
 
 from roundledger.client.transfers import Downloader
 from roundledger.harness import faulty_program
@@ -59,9 +59,10 @@ class UseWrongShard(Forgery, frozen=True, tag="use_wrong_shard"):
 
     async def build_program(self, target: ForgeryTarget) -> Program:
         context = target.context
-        await context.resources.load_dataset(
+        await context.resources.load_ranges(
             Downloader(context.create_session(), context.run.manifest),
-            structs.replace(target.slot, host_index=self.source_index),
+            target.slot.round_number,
+            target.program.get_data_ranges(target.slot.round_number, self.source_index),
         )
         return faulty_program.replace_host(target.program, ParticipantIndex(self.source_index))
 

@@ -69,6 +69,8 @@ class RoundPlan:
     compute_seconds: float
     is_offline: bool
     is_killed: bool
+    # Without a straggler's delay, which is no longer for an upper slot.
+    usual_seconds: float
 
 
 class ParticipantPlan:
@@ -94,19 +96,21 @@ class ParticipantPlan:
 
     def _draw_round(self, round_number: int) -> RoundPlan:
         group, random = self.group, self._plan.create_random("slot", self._ordinal, round_number)
-        seconds = self._median_seconds * random.lognormvariate(0, self._spread)
+        seconds = usual_seconds = self._median_seconds * random.lognormvariate(0, self._spread)
         if random.random() < group.straggler_rate:
             min_seconds = MIN_STRAGGLER_ROUND_FRACTION * self.round_seconds
             seconds = max(seconds, min_seconds * random.paretovariate(STRAGGLER_TAIL_INDEX))
         is_offline = random.random() < group.dropout_rate
-        return RoundPlan(seconds, is_offline, not is_offline and random.random() < group.kill_rate)
+        is_killed = not is_offline and random.random() < group.kill_rate
+        return RoundPlan(seconds, is_offline, is_killed, usual_seconds)
 
     def get_job_seconds(self, job: ComputeJob) -> float:
-        """Return the time that a whole contribution takes on the participant's device."""
+        """Return the time that each unit of `job.work_factor` takes on the participant's device."""
         is_instant = self.group.compute_seconds is None and not self.group.is_host
         if is_instant and job.purpose is not Purpose.SLOT:
             return 0
-        return self.draw_round(job.slot.round_number).compute_seconds
+        plan = self.draw_round(job.slot.round_number)
+        return max(plan.usual_seconds, plan.compute_seconds / job.work_factor)
 
     def count_possible_executions(self) -> float:
         """Return the contributions for which its device has time while it is online."""

@@ -30,7 +30,7 @@ def _convert_annotation(annotation: Any) -> Any:
     typeof: Any = numba.typeof
     if annotation is Arrays:
         return typeof(create_arrays())
-    if annotation is int or annotation is bool:
+    if annotation in (int, float, bool):
         return typeof(annotation())
     if annotation is IntegerRows:
         return numba_types.int64[:, :]

@@ -28,13 +28,14 @@ def _run_queues(
     auditors: Integers,
     arrivals_ms: Floats,
     follows_slot: Mask,
+    audits_ms: Floats,
     starts_ms: Floats,
-    executions_ms: Floats,
-    min_ends_ms: Floats,
+    slots_ms: Floats,
+    min_end_ms: float,
     opened_ms: int,
     ends_ms: Floats,
 ) -> None:
-    """The first three and the last are by job, in order of execution. The others are by auditor.
+    """The first four and the last are by job, in order of execution. The others are by auditor.
 
     An auditor's prediction stops at its first job that is overdue.
     """
@@ -43,10 +44,10 @@ def _run_queues(
         if auditor != current:
             current, end_ms, is_slot_done, is_overdue = auditor, starts_ms[auditor], False, False
         if follows_slot[offset] and not is_slot_done:
-            end_ms, is_slot_done = max(end_ms, opened_ms) + executions_ms[auditor], True
-            is_overdue |= end_ms < min_ends_ms[auditor]
-        end_ms = max(end_ms, arrivals_ms[offset]) + executions_ms[auditor]
-        is_overdue |= end_ms < min_ends_ms[auditor]
+            end_ms, is_slot_done = max(end_ms, opened_ms) + slots_ms[auditor], True
+            is_overdue |= end_ms + (OVERDUE_FACTOR - 1) * slots_ms[auditor] < min_end_ms
+        end_ms = max(end_ms, arrivals_ms[offset]) + audits_ms[offset]
+        is_overdue |= end_ms + (OVERDUE_FACTOR - 1) * audits_ms[offset] < min_end_ms
         ends_ms[offset] = np.inf if is_overdue else end_ms
 
 
@@ -79,7 +80,7 @@ class AnswerPredictor:
         ranks = np.where(offsets != MISSING, queued.round_numbers, repeat_ranks)
         jobs = np.lexsort((queued.rows, assigned_ms, ranks, queued.auditors))
         jobs = jobs[((offsets != MISSING) | queued.is_awaited)[jobs]]
-        auditors, executions_ms = queued.auditors[jobs], devices.duties * round_ms
+        auditors, lower_ms = queued.auditors[jobs], devices.lower_duties * round_ms
         has_slot = devices.is_host & ~select_filled_hosts(newest) & (not newest.is_sealed)
         acceptances_ms, ends_ms = (
             extend_array(self._acceptance_times_ms, count),
@@ -89,9 +90,10 @@ class AnswerPredictor:
             auditors,
             assigned_ms[jobs] + TRANSFER_DELAY * round_ms,
             has_slot[auditors] & (ranks[jobs] >= newest.round_number),
+            lower_ms[auditors] * table.contributions["work_factor"][queued.rows[jobs]],
             np.maximum(table.participants["answer_ms"], acceptances_ms[:count]),
-            executions_ms,
-            time_ms - (OVERDUE_FACTOR - 1) * executions_ms - OVERDUE_DELAY * round_ms,
+            lower_ms * devices.slot_factors,
+            time_ms - OVERDUE_DELAY * round_ms,
             newest.opened_ms,
             ends_ms,
         )

@@ -84,7 +84,8 @@ class AuditorTracker:
         )
         is_weighted = (is_measured | is_new[auditors]) & is_measured.any()
         auditors, is_measured = auditors[is_weighted], is_measured[is_weighted]
-        duties, is_host = self._estimator.estimate_devices(auditors)
+        devices = self._estimator.estimate_devices(auditors)
+        duties, is_host = devices.duties, devices.is_host
         if not is_measured.all():
             duties[~is_measured], is_host[~is_measured] = np.median(duties[is_measured]), False
         # A fast key can deliver little, for example under `--max-audits-per-round`.
@@ -95,10 +96,10 @@ class AuditorTracker:
         overdue = (index for index, number in overdue_rounds.items() if number > min_round)
         pass_rates = self._estimator.compute_pass_rates(auditors, time_ms)
         is_throttled = table.select_participants(overdue)[auditors] & (pass_rates > 0)
-        is_throttled &= Devices(duties, is_host).is_fast
-        min_duties = 1 / (pass_rates + is_host)[is_throttled]
+        is_throttled &= devices.is_fast
+        min_duties = 1 / (pass_rates + devices.slot_loads)[is_throttled]
         duties[is_throttled] = np.maximum(duties[is_throttled], min_duties)
-        return auditors, Devices(duties, is_host)
+        return auditors, devices
 
     def _plan_weights(self, time_ms: int) -> tuple[AuditorWeight, ...]:
         """Weigh once per round, when its due slots are in, or else during the next round."""

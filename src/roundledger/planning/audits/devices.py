@@ -6,11 +6,12 @@ import numpy as np
 
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import MISSING, Floats, Integers, Mask
+from roundledger.ledger.table.storage import read_column
 from roundledger.planning.audits.weights import Devices
 from roundledger.planning.samples import SampleWindows
 from roundledger.protocol.entries import Accept, Command, RecordPasses
 
-# A key's time for one execution is the least of this many latest latencies, each an upper bound.
+# A key's time for a lower slot is the least of this many latest latencies, each an upper bound.
 LATENCY_COUNT = 16
 MIN_SPACED_PASS_COUNT = 6
 # In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
@@ -24,6 +25,8 @@ class DeviceEstimator:
         self._state = state
         self._latencies_ms = SampleWindows(LATENCY_COUNT)
         self._pass_times_ms = SampleWindows(LATENCY_COUNT)
+        # The newest round's number, and the work factor of each participant row's slot in it.
+        self._slot_factors = 0, np.zeros(0)
 
     def observe_command(self, command: Command) -> None:
         state, table = self._state, self._state.table
@@ -33,14 +36,19 @@ class DeviceEstimator:
                 items = table.contributions.take(rows)
                 for round_ in (item for item in state.open_rounds if not item.has_roster):
                     is_timed = items["round_number"] == round_.round_number
-                    hosts = items["host"][is_timed & (items["host"] == items["executor"])]
-                    latencies_ms = np.full(len(hosts), state.time_ms - round_.opened_ms)
-                    self._latencies_ms.add_samples(hosts.astype(np.int64), latencies_ms)
+                    timed = items[is_timed & (items["host"] == items["executor"])]
+                    factors = timed["work_factor"].astype(np.int64)
+                    latencies_ms = (state.time_ms - round_.opened_ms) // factors
+                    self._latencies_ms.add_samples(timed["host"].astype(np.int64), latencies_ms)
             case RecordPasses(passes):
                 auditors = table.find_participants(map(attrgetter("body.auditor_index"), passes))
-                auditors = auditors[auditors != MISSING]
-                auditors = auditors[table.participants["answer_ms"][auditors] == state.time_ms]
-                self._latencies_ms.add_samples(auditors, table.participants["latency_ms"][auditors])
+                is_timed = auditors != MISSING
+                is_timed &= table.participants["answer_ms"][auditors] == state.time_ms
+                auditors = auditors[is_timed]
+                latencies_ms = table.participants["latency_ms"][auditors]
+                if state.level_reports:
+                    latencies_ms //= self._list_passed_factors(command, is_timed, auditors)
+                self._latencies_ms.add_samples(auditors, latencies_ms)
                 self._pass_times_ms.add_samples(auditors, np.full(len(auditors), state.time_ms))
 
     def select_measured(self, auditors: Integers) -> Mask:
@@ -49,20 +57,58 @@ class DeviceEstimator:
     def estimate_devices(self, auditors: Integers, default_duty: float = DEFAULT_DUTY) -> Devices:
         round_ms, times_ms = self._state.policy.round_ms, self._pass_times_ms
         is_measured = self.select_measured(auditors)
-        latencies = self._latencies_ms.compute_minimum(auditors) / round_ms
+        mean_factor, max_factor = self._summarize_factors()
+        latencies = mean_factor * self._latencies_ms.compute_minimum(auditors) / round_ms
         duties = np.where(is_measured, latencies, default_duty)
         # A busy auditor's latencies include its queue, but the spacing of its passes does not.
         counts = times_ms.count_samples(auditors)
         spans_ms = times_ms.get_newest(auditors) - times_ms.get_oldest(auditors)
         spacings = spans_ms / np.maximum(1, counts - 1) / round_ms
         duties = np.where(counts >= MIN_SPACED_PASS_COUNT, np.minimum(duties, spacings), duties)
-        return Devices(np.maximum(MIN_DUTY, duties), self._select_recent_hosts()[auditors])
+        return Devices(
+            np.maximum(MIN_DUTY, duties),
+            self._select_recent_hosts()[auditors],
+            self._list_slot_factors()[auditors] if max_factor > 1 else 1,
+            mean_factor,
+            max_factor,
+        )
 
     def compute_pass_rates(self, auditors: Integers, time_ms: int) -> Floats:
         """Return the recent passes per round length."""
         counts = self._pass_times_ms.count_samples(auditors)
         spans_ms = np.maximum(1, time_ms - self._pass_times_ms.get_oldest(auditors))
         return counts * self._state.policy.round_ms / spans_ms
+
+    def _list_passed_factors(
+        self, command: RecordPasses, is_timed: Mask, auditors: Integers
+    ) -> Integers:
+        """The table has only the latency of an auditor's last pass, so return that one's factor."""
+        table = self._state.table
+        rows = table.find_rows(read_column(command.passes, "body.contribution_id"))[is_timed]
+        factors = np.ones(len(table.participants), np.int64)
+        factors[auditors[rows != MISSING]] = table.contributions["work_factor"][
+            rows[rows != MISSING]
+        ]
+        return factors[auditors]
+
+    def _summarize_factors(self) -> tuple[float, int]:
+        """Return the mean and the highest work factor in the two newest rounds."""
+        state, items = self._state, self._state.table.contributions
+        if not state.level_reports:
+            return 1, 1
+        first_round = max(state.final_round + 1, state.last_opened_round - 1)
+        factors = items["work_factor"][items["round_number"] >= first_round]
+        return (float(factors.mean()), int(factors.max())) if len(factors) else (1, 1)
+
+    def _list_slot_factors(self) -> Floats:
+        state, count = self._state, len(self._state.table.participants)
+        newest, (number, factors) = state.rounds[state.last_opened_round], self._slot_factors
+        if (number, len(factors)) != (newest.round_number, count):
+            factors = np.ones(count)
+            if level := newest.upper_level:
+                factors[state.table.find_participants(level.host_indexes)] = level.step_factor
+            self._slot_factors = newest.round_number, factors
+        return factors
 
     def _select_recent_hosts(self) -> Mask:
         """Return which participants are among the hosts of a non-final round."""

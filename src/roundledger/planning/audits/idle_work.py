@@ -164,9 +164,9 @@ class IdleWork:
         table, participants = state.table, state.table.participants
         everyone = np.arange(len(participants))
         self._period, self._spare_counts = period, np.zeros_like(everyone)
-        self._devices = duties, is_host = self._estimator.estimate_devices(everyone)
+        self._devices = devices = self._estimator.estimate_devices(everyone)
         is_measured = self._estimator.select_measured(everyone)
-        ranking = np.lexsort((participants["participant_index"], is_host, duties))
+        ranking = np.lexsort((participants["participant_index"], devices.is_host, devices.duties))
         self._ranking = ranking[(participants["is_ready"] & is_measured)[ranking]]
         seal_index = newest.base.commit.seal_index if newest.base.commit else 0
         unmeasured = table.list_indexes(everyone[participants["is_ready"] & ~is_measured])
@@ -230,18 +230,19 @@ class IdleWork:
         harmless_ms = (
             deadlines_ms[items["round_number"] - state.final_round - 1] - VERDICT_DELAY * round_ms
         )
-        finishes_ms = time_ms + (self._devices.duties + TRANSFER_DELAY) * round_ms
-        gains_ms = answers_ms - np.maximum(finishes_ms[fast[0]], harmless_ms)
+        duties, start_ms = self._devices.lower_duties, time_ms + TRANSFER_DELAY * round_ms
+        finishes_ms = start_ms + duties[fast[0]] * items["work_factor"] * round_ms
+        gains_ms = answers_ms - np.maximum(finishes_ms, harmless_ms)
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
         is_worthwhile = (gains_ms >= MIN_GAIN * round_ms) & np.isin(rows, queued.rows)
         is_worthwhile &= items["location"] == Location.SLOT.value
         order = np.lexsort((rows, -gains_ms))
-        columns = rows, items["round_number"], answers_ms, harmless_ms
+        columns = rows, items["round_number"], answers_ms, harmless_ms, items["work_factor"]
         # By round number. These hosts can start such an audit at once, unless they are taken.
         candidates: dict[int, list[int]] = {}
         taken: set[int] = set()
         ranking = (column[order[is_worthwhile[order]]].tolist() for column in columns)
-        for row, number, answer_ms, limit_ms in zip(*ranking, strict=True):
+        for row, number, answer_ms, limit_ms, work_factor in zip(*ranking, strict=True):
             if number not in candidates:
                 candidates[number] = self._list_without_slot(fast, number).tolist()
             _drop_leading(auditors := candidates[number], taken)
@@ -250,8 +251,9 @@ class IdleWork:
                 or self._duplicate_counts[key := table.first_id + row] == MAX_DUPLICATE_COUNT
             ):
                 continue
-            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices.duties.item(auditors[0]))
-            if answer_ms - max(finishes_ms.item(auditors[0]), limit_ms) < min_gain * round_ms:
+            duty = work_factor * duties.item(auditors[0])
+            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * duty)
+            if answer_ms - max(start_ms + duty * round_ms, limit_ms) < min_gain * round_ms:
                 continue
             if choice := self._take_auditor(row, KindCode.DUPLICATE, auditors):
                 taken.add(choice.auditor)
@@ -265,9 +267,8 @@ class IdleWork:
         key_limit = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
         is_idle = is_available & (table.participants["start"] == table.participants["stop"])
         idle = self._ranking[is_idle[self._ranking]]
-        idle = idle[
-            (counts[idle] < max(1, key_limit)) & (self._devices.duties[idle] <= MAX_SPARE_DUTY)
-        ]
+        max_duties = self._devices.max_factor * self._devices.lower_duties[idle]
+        idle = idle[(counts[idle] < max(1, key_limit)) & (max_duties <= MAX_SPARE_DUTY)]
         if not state.rounds[state.last_opened_round].has_roster:
             idle = self._list_without_slot(idle, state.last_opened_round)
         auditors, choices = idle[counts[idle].argsort(kind="stable")].tolist(), list[_Choice]()

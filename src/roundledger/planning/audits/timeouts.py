@@ -116,7 +116,8 @@ class TimeoutPlanner:
         """Return when an auditor that still works would have given some answer."""
         state, devices = self._state, self._estimator.estimate_devices(auditors, default_duty=0)
         duties = SILENCE_DUTY_FACTOR * devices.duties
-        round_counts = duties / np.maximum(MIN_IDLE_SHARE, 1 - devices.is_host * duties)
+        idle_shares = np.maximum(MIN_IDLE_SHARE, 1 - devices.slot_loads * duties)
+        round_counts = duties * devices.max_factor / devices.mean_factor / idle_shares
         allowances_ms = np.minimum(round_counts, MAX_AUDIT_ROUNDS) * state.policy.round_ms
         starts_ms = np.maximum(assigned_ms, state.table.participants["answer_ms"][auditors])
         return np.asarray(starts_ms + allowances_ms + state.policy.audit_timeout_ms)

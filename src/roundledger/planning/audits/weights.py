@@ -18,18 +18,31 @@ _BISECTION_STEP_COUNT = 12
 class Devices(NamedTuple):
     """Each array has one element per auditor."""
 
-    # The time for one execution, in round lengths.
+    # The time for one average audit, in round lengths.
     duties: Floats
     is_host: Mask
+    # The work factors of its own slot, of an average audit, and of the longest audit.
+    slot_factors: Floats | int = 1
+    mean_factor: float = 1
+    max_factor: int = 1
+
+    @property
+    def lower_duties(self) -> Floats:
+        return self.duties / self.mean_factor
+
+    @property
+    def slot_loads(self) -> Floats:
+        """The time for its own slot, in average audits."""
+        return np.asarray(self.is_host * self.slot_factors / self.mean_factor)
 
     @property
     def is_fast(self) -> Mask:
-        return (1 + self.is_host) * self.duties <= DUE_SHARE
+        return (self.max_factor / self.mean_factor + self.slot_loads) * self.duties <= DUE_SHARE
 
     def compute_capacities(self, queue_lengths: Integers, period: float = 1) -> Floats:
         """Return the audits per round for which each has time if a round lasts `period` lengths."""
         return np.maximum(
-            0, period / self.duties - self.is_host - queue_lengths / BACKLOG_ROUND_COUNT
+            0, period / self.duties - self.slot_loads - queue_lengths / BACKLOG_ROUND_COUNT
         )
 
 

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 class _Sample(NamedTuple):
     header: Header
     stripe_weights: tuple[Digest, ...]
+    named_digest: Digest | None
 
 
 class Sampler:
@@ -54,9 +55,10 @@ class Sampler:
 
     def draw_samples(self, state: LedgerState) -> None:
         """Call it after the commit of the head round, which is usually not final yet."""
-        headers = [item.body for item in state.rounds[state.head_round].list_signed_headers()]
-        for header in self._random.sample(headers, min(self._sample_count, len(headers))):
-            self._samples.append(_Sample(header, state.get_stripe_weights(header)))
+        headers = state.rounds[state.head_round].list_signed_headers()
+        for signed in self._random.sample(headers, min(self._sample_count, len(headers))):
+            stripe_weights = state.get_stripe_weights(signed.body)
+            self._samples.append(_Sample(signed.body, stripe_weights, signed.exclusions_digest))
             self._added.set()
 
     async def execute_samples(self, downloader: Downloader) -> NoReturn:
@@ -91,7 +93,9 @@ class Sampler:
 
     async def _check_sample(self, downloader: Downloader, sample: _Sample) -> None:
         header, slot, resources = sample.header, sample.header.slot, self.resources
-        inputs = await resources.load_inputs(downloader, slot, sample.stripe_weights)
+        inputs = await resources.load_inputs(
+            downloader, slot, sample.stripe_weights, sample.named_digest
+        )
         results = set()
         for _ in range(2):  # One transient error must not cause a report.
             with resources.discard_corrupt_inputs():
