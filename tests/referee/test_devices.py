@@ -39,7 +39,10 @@ def test_own_executions_run_on_both_devices_at_once():
         referee.engine.pace = first = Mock(return_value=1)
         second_engine.pace = second = Mock(return_value=1)
         executions = await asyncio.gather(
-            *(referee._evaluator.execute_slot(x.header.body.slot, x.stripe_weights) for x in tasks)
+            *(
+                referee._evaluator.execute_slot(x.header.body.slot, x.stripe_weights, None)
+                for x in tasks
+            )
         )
         assert first.call_count == second.call_count > 0
         assert [x.update_digest for x in executions] == [x.header.body.update_digest for x in tasks]

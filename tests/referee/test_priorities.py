@@ -81,7 +81,7 @@ def test_ledger_entry_ranks_each_waiting_slot_once():
     async def play_scenario(cluster, _):
         evaluator = cluster.nodes["referee-0"]._repair_evaluator
         evaluator.resources.load_inputs = lambda *_: asyncio.Event().wait()
-        tasks = [asyncio.create_task(evaluator.execute_slot(slot, ())) for slot in slots]
+        tasks = [asyncio.create_task(evaluator.execute_slot(slot, (), None)) for slot in slots]
         await asyncio.sleep(1)
         evaluator.rank_slot = Mock(wraps=evaluator.rank_slot)
         evaluator.order_cases([])

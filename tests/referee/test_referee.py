@@ -331,7 +331,7 @@ def test_repairs_of_an_earlier_round_overtake_those_of_a_later_one():
 
         async def execute_slot(round_number, host_index):
             slot = Slot(round_number, task.header.body.slot.base_digest, host_index)
-            await evaluator.execute_slot(slot, task.stripe_weights)
+            await evaluator.execute_slot(slot, task.stripe_weights, None)
             finished_rounds.append(round_number)
 
         await asyncio.gather(*(execute_slot(2, index) for index in range(12)), execute_slot(1, 0))

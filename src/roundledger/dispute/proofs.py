@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from roundledger.protocol.amendments import Training, hash_training, select_training
+from roundledger.protocol.amendments import Training, hash_training, select_named_training
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -61,10 +61,12 @@ def verify_fraud_proof(
 
     A true state has exactly one witness, and the operation maps it to the next true state. No
     proof therefore exists against a party that signed only true claims. `training` needs no trust,
-    because the claim's signature names the part that applies to its round.
+    because the claim's signature names the part that applies to its slot, and the level.
     """
     claim, index = verify_signature(run_id, proof.claim, public_key), proof.operation_index
-    training = select_training(training, claim.slot.round_number)
+    training = select_named_training(
+        training, claim.slot.round_number, proof.claim.exclusions_digest
+    )
     if proof.claim.exclusions_digest != hash_training(training):
         raise VerificationError("the claim is signed under other amendments of the training")
     program, claimed_state = program.amend_training(training), claim.get_state_digest(index + 1)

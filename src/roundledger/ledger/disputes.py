@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from roundledger.ledger.amendments import check_header_level, select_header_training
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.final_audits import discard_settled_audits, has_final_audit
 from roundledger.ledger.audits.pardons import (
@@ -24,7 +25,7 @@ from roundledger.ledger.state import (
     RejectedCommandError,
 )
 from roundledger.ledger.takedowns import has_removed_data
-from roundledger.protocol.amendments import hash_training, select_training
+from roundledger.protocol.amendments import hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
@@ -122,7 +123,8 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         for dispute in state.disputes
         if dispute.challenge.body.challenger_index == challenger
     ]
-    training = select_training(state.training_amendments, round_number)
+    check_header_level(state, challenge.header)
+    training = select_header_training(state, challenge.header)
     if command.challenge.exclusions_digest != hash_training(training):
         # An auditor that executed other steps, as an earlier release does, would be convicted.
         raise RejectedCommandError(
@@ -272,6 +274,7 @@ def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
 
 
 def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
+    check_header_level(state, command.verdict.header)
     verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
     is_presumed = bool(list_presumed_passers(state, header))

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from roundledger.protocol.amendments import hash_training, select_training
+from roundledger.protocol.amendments import hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
@@ -27,6 +27,7 @@ from tests.oracle.frozen.audits.presumed_passes import (
 from tests.oracle.frozen.audits.probation import grant_probation
 from tests.oracle.frozen.audits.rechecks import complete_recheck, has_recheck
 from tests.oracle.frozen.audits.trials import complete_trial, has_trial
+from tests.oracle.frozen.levels import check_header_level
 from tests.oracle.frozen.rollback import apply_convictions
 from tests.oracle.frozen.state import (
     ChallengeLimitError,
@@ -125,7 +126,8 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         for dispute in state.disputes
         if dispute.challenge.body.challenger_index == challenger
     ]
-    training = select_training(state.training_amendments, round_number)
+    check_header_level(state, challenge.header)
+    training = state.amendments.select_header(challenge.header).training
     if command.challenge.exclusions_digest != hash_training(training):
         # An auditor that executed other steps, as an earlier release does, would be convicted.
         raise RejectedCommandError(
@@ -275,6 +277,7 @@ def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
 
 
 def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
+    check_header_level(state, command.verdict.header)
     verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
     is_presumed = bool(list_presumed_passers(state, header))

@@ -7,6 +7,7 @@ from typing import Any
 from unittest.mock import patch
 
 from roundledger.harness.loadtest.faulty_machine import install_conditions
+from roundledger.protocol.amendments import get_work_factor
 from roundledger.protocol.audits import SlotResult
 from roundledger.server import process
 from roundledger.server.config import NodeConfig, NodeDirectory
@@ -22,12 +23,15 @@ def write_compute_seconds(node_directory: Path, compute_seconds: float) -> None:
 
 
 def pace_referee(referee: Referee, compute_seconds: float) -> None:
-    """Make each execution take `compute_seconds`, in the referee and in its workers."""
+    """Make each lower slot take `compute_seconds`, in the referee and in its workers."""
     execute_slot = referee.confirmer.execute_slot
 
-    async def execute_slowly(*arguments: Any) -> SlotResult:
-        end_time = (loop := asyncio.get_running_loop()).time() + compute_seconds
-        result = await execute_slot(*arguments)
+    async def execute_slowly(
+        program: Any, slot: Any, weights: Any, dataset: Any, worker_index: int
+    ) -> SlotResult:
+        loop = asyncio.get_running_loop()
+        end_time = loop.time() + compute_seconds * get_work_factor(dataset.training)
+        result = await execute_slot(program, slot, weights, dataset, worker_index)
         await asyncio.sleep(end_time - loop.time())
         return result
 

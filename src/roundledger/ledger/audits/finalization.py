@@ -48,14 +48,15 @@ def list_final_contributions(state: LedgerState, round_: Round) -> tuple[FinalCo
 
 def _credit_work(state: LedgerState, round_: Round, rows: Integers) -> None:
     table, recipe = state.table, state.manifest.recipe
-    step_count = get_local_steps(recipe, state.training_amendments, round_.round_number)
+    lower_steps = get_local_steps(recipe, state.training_amendments, round_.round_number)
     items, participants = table.contributions.take(rows), table.participants
+    step_counts = lower_steps * items["work_factor"].astype(np.int64)
     participants["credited_round_count"][items["host"]] += 1
-    np.add.at(participants["executed_step_count"], items["executor"], step_count)
-    _, passes = table.list_assignments(rows, Status.COUNTED)
-    np.add.at(participants["audited_step_count"], passes["auditor"], step_count)
+    np.add.at(participants["executed_step_count"], items["executor"], step_counts)
+    offsets, passes = table.list_assignments(rows, Status.COUNTED)
+    np.add.at(participants["audited_step_count"], passes["auditor"], step_counts[offsets])
     state.final_step_count += bool(len(rows))
-    state.lineage_local_step_count += len(rows) * step_count
+    state.lineage_local_step_count += int(step_counts.sum())
 
 
 def record_finalization(state: LedgerState, round_: Round) -> None:

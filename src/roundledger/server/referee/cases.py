@@ -28,6 +28,11 @@ class Case(NamedTuple):
     def slot(self) -> Slot:
         return self.header.body.slot
 
+    @property
+    def named_digest(self) -> Digest | None:
+        """It tells the slot's level."""
+        return self.header.exclusions_digest
+
 
 class _Urgency(Enum):
     UNDECIDED = auto()

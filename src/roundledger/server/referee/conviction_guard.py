@@ -103,7 +103,9 @@ class ConvictionGuard:
         if is_correct or _matches_challenge(state, case, result):
             self._final_round_at_match = state.final_round
             if self._is_built_in:
-                self._reproduced = Reference(case.slot, case.stripe_weights, result)
+                self._reproduced = Reference(
+                    case.slot, case.stripe_weights, result, case.named_digest
+                )
                 # A routine audit must not postpone the check before a later mass conviction.
                 if self._check_failure or not is_correct:
                     self._record_check(None)
@@ -177,9 +179,11 @@ class ConvictionGuard:
         """Add each reference that it executes to `executed_slots`."""
         evaluator, final_round = self._evaluator, state.final_round
 
-        async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
+        async def execute_slot(
+            slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
+        ) -> Execution:
             executed_slots.add(slot)
-            return await evaluator.execute_slot(slot, stripe_weights)
+            return await evaluator.execute_slot(slot, stripe_weights, named_digest)
 
         try:
             is_reproduced = await verify_against_references(
@@ -209,9 +213,9 @@ class ConvictionGuard:
     async def _reproduce_unverified_header(
         self, state: LedgerState, executed_slots: set[Slot]
     ) -> bool:
-        for slot, stripe_weights, result in await self._draw_unverified_headers(state):
+        for slot, stripe_weights, result, digest in await self._draw_unverified_headers(state):
             executed_slots.add(slot)
-            execution = await self._evaluator.execute_slot(slot, stripe_weights)
+            execution = await self._evaluator.execute_slot(slot, stripe_weights, digest)
             if execution.compute_result(self._run.run_id, slot) == result:
                 return True
         return False
@@ -233,17 +237,17 @@ class ConvictionGuard:
             passed_hosts = verified_hosts.union(reply.voided_hosts)
             headers = [
                 header
-                for header in (item.body for item in reply.headers)
-                if (allows_any or header.slot.host_index in passed_hosts)
-                and not (header.slot in settled_slots or has_removed_data(state, header.slot))
+                for header, slot in ((item, item.body.slot) for item in reply.headers)
+                if (allows_any or slot.host_index in passed_hosts)
+                and not (slot in settled_slots or has_removed_data(state, slot))
             ]
             if headers:
-                unverified = (i for i in headers if i.slot.host_index not in verified_hosts)
+                unverified = (i for i in headers if i.body.slot.host_index not in verified_hosts)
                 drawn = shuffle_by_executor(unverified, self._random)
-                drawn.sort(key=lambda item: item.slot in self._tried_slots)
+                drawn.sort(key=lambda item: item.body.slot in self._tried_slots)
                 stripe_weights = await fetch_base_weights(reader, self._run.manifest, reply)
                 return [
-                    Reference(header.slot, stripe_weights, get_claimed_result(header))
+                    Reference.from_header(header, stripe_weights)
                     for header in drawn[:MAX_REFERENCE_COUNT]
                 ]
         return []
@@ -256,13 +260,13 @@ class ConvictionGuard:
         """A dispute holds finality, so no honest contribution may ever become final."""
         # An open dispute may contradict every auditor, so a pass counts here even then.
         headers = (
-            contribution.header
+            contribution.signed_header
             for round_ in state.rounds.values()
             for contribution in round_.iterate_contributions()
             if self._is_built_in or PHASE_RULES[contribution.audits.phase].is_verified
         )
         references = [
-            Reference(header.slot, state.get_stripe_weights(header), get_claimed_result(header))
+            Reference.from_header(header, state.get_stripe_weights(header.body))
             for header in shuffle_by_executor(headers, self._random)[:MAX_REFERENCE_COUNT]
         ]
         # The weights of an abandoned base are deleted once its round is final.

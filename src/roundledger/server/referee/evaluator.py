@@ -17,7 +17,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.amendments import NO_AMENDMENTS, Amendments
 from roundledger.protocol.audits import SlotResult
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.takedowns import merge_exclusions, select_exclusions
@@ -146,10 +146,12 @@ class Evaluator:
         """Call after a worker's reply, because a worker reads the same files of a plug-in."""
         await self._engine.run_environment_check()
 
-    async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
+    async def execute_slot(
+        self, slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
+    ) -> Execution:
         """Execute `slot` once. Only an equal result of somebody else confirms this one."""
         with self._enter_queue(slot):
-            inputs = await self._load_inputs(slot, stripe_weights)
+            inputs = await self._load_inputs(slot, stripe_weights, named_digest)
             return await self._execute_locally(slot, *inputs)
 
     async def check_struck_work(self, case: Case) -> SlotResult:
@@ -170,7 +172,7 @@ class Evaluator:
         self._check_count += 1
         try:
             with self._enter_queue(slot):
-                inputs = await self._load_inputs(slot, case.stripe_weights)
+                inputs = await self._load_inputs(slot, case.stripe_weights, case.named_digest)
                 await self._queue_changes.wait_until(lambda: has_lane() or has_worker(), None)
                 if has_lane():
                     execution = await self._execute_locally(slot, *inputs)
@@ -187,12 +189,12 @@ class Evaluator:
         program_name = self._run.manifest.recipe.program.name
         subject = f"the slot of host {slot.host_index} in round {slot.round_number}"
         with self._enter_queue(slot):
-            inputs = await self._load_inputs(slot, case.stripe_weights)
+            inputs = await self._load_inputs(slot, case.stripe_weights, case.named_digest)
             for confirmation_count in (count, max(count, MIN_RETRIAL_CONFIRMATIONS)):
                 outcomes = await self._run_trial(slot, *inputs, confirmation_count)
                 results = [outcome for outcome in outcomes if isinstance(outcome, SlotResult)]
                 if results and len(set(outcomes)) == 1:
-                    await self._confirm_sources(slot, inputs[1])
+                    await self._confirm_sources(case.header, inputs[1])
                     return results
                 # No installation explains a difference between workers, which load the same files.
                 differs_only_locally = len(set(outcomes[1:])) == 1 and outcomes[0] != outcomes[1]
@@ -221,9 +223,9 @@ class Evaluator:
             f"program {program_name!r} is not deterministic"
         )
 
-    async def reads_replacement(self, slot: Slot) -> bool:
-        """Return whether this node or a replica has excluded a chunk that `slot` asks for."""
-        amendments = await self._fetch_amendments()
+    async def reads_replacement(self, header: SignedHeader) -> bool:
+        """Return whether this node or a replica has excluded a chunk that the slot asks for."""
+        amendments, slot = (await self._fetch_amendments()).select_header(header), header.body.slot
         exclusions = (*self._get_state().exclusions, *amendments.exclusions)
         ranges = merge_exclusions(select_exclusions(exclusions, slot.round_number))
         return reads_chunks(
@@ -235,9 +237,10 @@ class Evaluator:
             return NO_AMENDMENTS
         return (await Reader(self.downloader.session).fetch_takedowns()).amendments
 
-    async def _confirm_sources(self, slot: Slot, dataset: Dataset) -> None:
+    async def _confirm_sources(self, header: SignedHeader, dataset: Dataset) -> None:
         """All executions had this node's amendments, so compare their effect with a replica's."""
-        chunk_map = ChunkMap(await self._fetch_amendments(), slot.round_number)
+        amendments, slot = (await self._fetch_amendments()).select_header(header), header.body.slot
+        chunk_map = ChunkMap(amendments, slot.round_number)
         if chunk_map.amendments.training != dataset.training:
             raise CorruptMemoryError(f"a replica has other training for round {slot.round_number}")
         byte_ranges = chunk_map.list_ranges(self.resources.program, slot)
@@ -329,7 +332,7 @@ class Evaluator:
         return ordered[:count] + [slot for slot in further if slot.base_digest in bases]
 
     async def _load_inputs(
-        self, slot: Slot, stripe_weights: tuple[Digest, ...]
+        self, slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
     ) -> tuple[Weights, Dataset]:
         def is_admitted() -> bool:
             if self._admitted_slots is None:
@@ -340,4 +343,4 @@ class Evaluator:
         # Digests verify the inputs. An index that is too high by mistake would block every read.
         self.downloader.session.forget_position()
         self.refresh_exclusions()
-        return await self.resources.load_inputs(self.downloader, slot, stripe_weights)
+        return await self.resources.load_inputs(self.downloader, slot, stripe_weights, named_digest)

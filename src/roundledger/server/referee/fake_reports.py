@@ -99,7 +99,9 @@ class FakeReports:
         if case is None:  # A verdict or a rollback can overtake a true report.
             return True
         self._notify_change()
-        execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
+        execution = await self._evaluator.execute_slot(
+            case.slot, case.stripe_weights, case.named_digest
+        )
         result = execution.compute_result(self._follower.state.run_id, case.slot)
         if result == get_claimed_result(header):
             return False

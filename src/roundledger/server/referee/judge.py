@@ -11,12 +11,12 @@ from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, retry_until_success, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
+from roundledger.ledger.amendments import select_header_training
 from roundledger.ledger.audits.hooks import has_pending_audit
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
 from roundledger.ledger.disputes import list_convictions, list_header_records, needs_reexecution
 from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
-from roundledger.protocol.amendments import select_training
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
@@ -96,7 +96,7 @@ class Judge:
         self._changes.notify()
         try:
             try:
-                if await self._evaluator.reads_replacement(header.slot):
+                if await self._evaluator.reads_replacement(challenge.header):
                     # A proof is checked without the ledger, so it could disprove a true claim.
                     raise VerificationError("the slot reads a replacement of excluded data")
                 game = await self._obtain_proofs(challenge)
@@ -199,9 +199,7 @@ class Judge:
     async def _obtain_proofs(self, challenge: Challenge) -> Game:
         run, header = self._run, challenge.header.body
         # A claim names its training, so a wrong one here gives no valid proof.
-        training = select_training(
-            self._follower.state.training_amendments, header.slot.round_number
-        )
+        training = select_header_training(self._follower.state, challenge.header)
         program = self._evaluator.resources.program.amend_training(training)
         public_keys = {
             index: get_public_key(self._follower.state, index)
@@ -246,7 +244,9 @@ class Judge:
         records = list_header_records(self._follower.state, case.header.body)
         if any(item.strike_index and item.finding is None for item in records):
             return await self._evaluator.check_struck_work(case)
-        execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
+        execution = await self._evaluator.execute_slot(
+            case.slot, case.stripe_weights, case.named_digest
+        )
         return execution.compute_result(self._run.run_id, case.slot)
 
     def _is_suspect(self, header: Header) -> bool:

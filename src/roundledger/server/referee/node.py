@@ -327,7 +327,9 @@ class Referee:
         header, evaluator = request.header.body, self._repair_evaluator
         for _ in range(MAX_REPAIR_EXECUTIONS):
             try:
-                execution = await evaluator.execute_slot(header.slot, request.stripe_weights)
+                execution = await evaluator.execute_slot(
+                    header.slot, request.stripe_weights, request.header.exclusions_digest
+                )
             except VerificationError as error:
                 raise UnavailableError(f"an input of the re-execution is wrong: {error}") from error
             if _build_update_tree(execution).root == header.update_digest:

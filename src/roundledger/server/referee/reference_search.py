@@ -51,8 +51,10 @@ class ReferenceSearch:
         run, state = self._run, self._follower.state
         results: dict[Slot, tuple[tuple[Digest, ...], SlotResult]] = {}
 
-        async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
-            execution = await self._evaluator.execute_slot(slot, stripe_weights)
+        async def execute_slot(
+            slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
+        ) -> Execution:
+            execution = await self._evaluator.execute_slot(slot, stripe_weights, named_digest)
             results[slot] = stripe_weights, execution.compute_result(run.run_id, slot)
             return execution
 

@@ -4,6 +4,7 @@ Waiting for a check costs finality, and presuming a fake costs the recomputation
 round, which all struck work shares. See journal/presumed-fakes.md.
 """
 
+from statistics import fmean
 from typing import NamedTuple
 
 from roundledger.ledger.audits.hooks import list_liable_auditors
@@ -68,7 +69,10 @@ def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
 def select_presumed_work(
     state: LedgerState, unchecked: list[StruckWork], execution_ms: float, lane_count: int
 ) -> list[StruckWork]:
-    """`lane_count` executions run at once on all referees together, each in `execution_ms`."""
+    """`lane_count` executions run at once on all referees together, a lower slot in `execution_ms`."""
+    slots = [item.header.body.slot for item in unchecked]
+    factors = [state.rounds[slot.round_number].get_work_factor(slot.host_index) for slot in slots]
+    execution_ms *= fmean(factors or [1])
     round_ms, check_ms = state.policy.round_ms, execution_ms / lane_count
     if not state.rules.presumes_fakes or execution_ms < MIN_CHECK_ROUND_FRACTION * round_ms:
         return []
