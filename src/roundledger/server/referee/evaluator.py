@@ -78,7 +78,7 @@ class Evaluator:
         retry_timeout_ms: int | None = None,
     ) -> None:
         manifest = context.run.manifest
-        session = Session(context.transport, manifest.list_replica_names(), context.random)
+        session = Session(context.transport, context.nodes.voter_names, context.random)
         session.retry_timeout_ms = retry_timeout_ms
         self.downloader = Downloader(session, manifest)
         device = settings.list_own_devices()[0]

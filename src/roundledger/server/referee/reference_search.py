@@ -34,7 +34,7 @@ class ReferenceSearch:
         self._follower = follower
         self._evaluator = evaluator
         self._suspect_cases = suspect_cases
-        replica_names = context.run.manifest.list_replica_names()
+        replica_names = context.nodes.voter_names
         self._reader = Reader(Session(context.transport, replica_names, context.random))
 
     async def settle_false_references(self) -> None:
