@@ -49,8 +49,8 @@ class SecretDraws(Draws):
                 if self._timeline.revision_2_index > log_index:
                     message = f"{log_index=} sets a repeat rate, although revision 2 does not apply"
                     self._log.add_violation(Check.BEACON_DRAWS, message)
-            case entries.OpenRound(number) if len(self._timeline.attempts[number]) == 1:
-                self._raise_repeat_rate(self._timeline.attempts[number][0])
+            case entries.OpenRound() if self._timeline.attempts[-1][0].open_index == log_index:
+                self._raise_repeat_rate(self._timeline.attempts[-1][0])
             case entries.RevealBeacon():
                 self._revealed_round += 1
                 if self._revealed_round > final_round + 1:
