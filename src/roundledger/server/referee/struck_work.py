@@ -69,7 +69,7 @@ def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
 def select_presumed_work(
     state: LedgerState, unchecked: list[StruckWork], execution_ms: float, lane_count: int
 ) -> list[StruckWork]:
-    """`lane_count` executions run at once on all referees together, a lower slot in `execution_ms`."""
+    """`lane_count` executions run at once on all referees, a lower slot in `execution_ms`."""
     slots = [item.header.body.slot for item in unchecked]
     factors = [state.rounds[slot.round_number].get_work_factor(slot.host_index) for slot in slots]
     execution_ms *= fmean(factors or [1])
