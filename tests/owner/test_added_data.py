@@ -108,6 +108,32 @@ def test_program_that_mixes_no_data_is_refused(tmp_path):
     assert "DataMix" in run_failing("data", "add", path, "--data", "run.txt", "--weight", 1)
 
 
+def test_a_takedown_of_added_data_that_the_ledger_lost_can_be_repeated(mixed, tmp_path):
+    path, cluster = tmp_path / "run", ClusterSettings(replica_count=1, beacon_length=4096)
+    training = TrainingSettings(program_settings=SMALL_DECODER)
+    create_run(path, RunSettings(training=training, cluster=cluster), text=TEXT.encode())
+
+    def take_down_document():
+        run_json("data", "exclude", path, "--document", mixed.root / "document")
+        (order,) = run_json("data", "remove", path)["orders"]
+        wait_for_status(path, lambda _: not has_text(path / "nodes", DOCUMENT))
+        return order["action"]
+
+    with start_cluster(path):
+        run_json("data", "add", path, "--data", mixed.root / "added", "--weight", 0.5)
+    shutil.copytree(path, tmp_path / "backup")
+    with start_cluster(path):
+        expected = take_down_document()
+    for name in ("replica-0", "referee-0"):
+        shutil.rmtree(path / "nodes" / name)
+        shutil.copytree(tmp_path / "backup" / "nodes" / name, path / "nodes" / name)
+    shutil.rmtree(path / "nodes" / "aggregator-0" / "data")
+    imitate_volume_snapshot(path)
+    with start_cluster(path):
+        wait_for_status(path, lambda status: "data exclude --bytes 1:4096-8191" in str(status))
+        assert take_down_document() == expected
+
+
 def check_successor(path):
     with start_cluster(path):
         run_json("resume", path)
