@@ -63,6 +63,12 @@ def test_correct_or_varying_trial_admits_the_key(has_result):
     assert get_status(script) is ProbationStatus.ACTIVE and not list_trials(script.state)
 
 
+def test_returned_key_needs_its_trial_as_a_substitute_too():
+    script = create_returned_script()
+    round_, header = script.state.open_round, script.build_header(1, executor_index=FAULTY)
+    assert 1 in round_.host_indexes and must_await_trial(script.state, header.body, script.time_ms)
+
+
 def test_key_has_one_trial_at_a_time_until_its_round_is_final():
     script = create_returned_script()
     script.expect_rejection(RequestTrial(Trial(header=script.build_header(1))), "needs no trial")
