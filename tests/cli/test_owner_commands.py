@@ -12,8 +12,8 @@ import tomllib
 import pytest
 
 from roundledger.cli.main import COMMANDS
-from roundledger.cli.orders import parse_indexes
 from roundledger.cli.output import escape_text
+from roundledger.cli.participant_orders import parse_indexes
 from roundledger.client.invitation import parse_invitation
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.errors import ConfigurationError

@@ -55,7 +55,7 @@ from roundledger.client import volunteer
 def run_endless_self_test(*_):
     os.kill(os.getpid(), signal.SIGINT)
     threading.Event().wait()
-volunteer._locate_run = AsyncMock()
+volunteer._locate_run = AsyncMock(return_value=Mock(missed_handover=None))
 volunteer.is_built_in = Mock()
 volunteer.Machine.load_plan = AsyncMock(return_value=Mock(programs=[None]))
 volunteer.verify_installed_program = run_endless_self_test

@@ -16,7 +16,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from roundledger.cli.options import parse_owner_key
-from roundledger.cli.orders import parse_indexes
+from roundledger.cli.participant_orders import parse_indexes
 from roundledger.client import invitation
 from roundledger.harness.loadtest import history
 from roundledger.harness.loadtest.scenario import Scenario

@@ -234,7 +234,7 @@ def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypat
     (new / "nodes" / "replica-0" / "keys" / "invites.bin").unlink()
     with start_cluster(new):
         run_json("pause", new)
-        assert len(list_orders(new)) == 3
+        assert len(list_orders(new)) == 5
         orders = query_cluster(Owner(new).directory, partial(fetch_orders, run=Owner(new).run))
     assert [order.body.action for order in orders[:2]] == [actions[0], actions[3]]
 

@@ -16,6 +16,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.certificates import CertificateEvidence, Cosignature
 from roundledger.protocol.closing import ClosingReason, verify_closing
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import ExcludeData, Pause
 from roundledger.protocol.takedowns import ChunkRange
@@ -190,7 +191,8 @@ def test_successor_refuses_lost_orders_and_keeps_the_exclusions_of_owner_directo
         assert "signature is not valid" in run_failing("submit", lost.new, lost.root / "lost.order")
         with start_volunteer(lost.new, "fourth"):
             wait_for_status(lost.new, lambda status: status["host_count"])
-            exclusion, pause = (order.body.action for order in list_orders(lost.new))
+            *inherited, exclusion, pause = (order.body.action for order in list_orders(lost.new))
+            assert set(map(type, inherited)) == {Inherit}
             assert isinstance(exclusion, ExcludeData) and exclusion.ranges == (ChunkRange(2, 3),)
             assert pause == Pause()
             run_json("resume", lost.new)

@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import astuple
 
 from roundledger.harness.behaviors import Equivocate
+from roundledger.ledger.registry import Registry
+from roundledger.ledger.related_runs.state import RelatedRuns
 from roundledger.ledger.table.layout import PARTICIPANT
 from roundledger.protocol.amendments import TrainingChange
 from roundledger.protocol.api.browsing import PageRead
@@ -20,7 +22,7 @@ from roundledger.protocol.history import Advisory
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.orders import AmendSchedule, AmendTraining, Order
 from roundledger.protocol.schedule import Schedule
-from roundledger.server.replica.api.progress import rank_participants
+from roundledger.server.replica.admission.rankings import rank_participants
 from tests.client.scenarios import (
     ROUND_MS,
     build_decoder_recipe,
@@ -93,7 +95,7 @@ def test_status_and_rankings_count_the_steps_of_each_round():
         )
         for index, total in totals.items()
     )
-    assert [astuple(item) for item in whole.rankings] == expected and audited
+    assert [astuple(item)[:4] for item in whole.rankings] == expected and audited
     assert (page.total_count, page.rankings) == (len(expected), whole.rankings[1:3])
 
 
@@ -104,6 +106,9 @@ def test_rankings_leave_out_a_final_fake_of_a_key_that_has_returned():
         table=SimpleNamespace(participants=participants),
         manifest=SimpleNamespace(recipe=build_decoder_recipe()),
         training_amendments=(),
+        registry=Registry(),
+        related=RelatedRuns([]),
+        convictions={},
         advisories=[Advisory(1, Slot(3, bytes(32), 7), executor_index=4)],
     )
     assert rank_participants(state) == [[1, 7, 9, 0], [2, 4, 8, 0]]

@@ -27,6 +27,7 @@ from tests.simulation.owner_orders import (
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_parent
 from tests.simulation.restores import move_run, restore_backup, take_backup
+from tests.simulation.sign_up import SIGN_UP_FAULTS, draw_sign_up_fault
 from tests.simulation.workload import amend_timing
 
 
@@ -103,9 +104,15 @@ FEATURES = {
         (take_data_down, withdraw_rounds, redeem_invite, order_probation, amend_training, add_data),
         _read_data,
     ),
-    "related_runs": Feature(1, (prove_fake_in_parent,), add_parent, finish_run=close_runs),
+    "sign_up": Feature(1, (*SIGN_UP_FAULTS, take_data_down), _read_data),
+    "related_runs": Feature(
+        1, (prove_fake_in_parent, draw_sign_up_fault), add_parent, finish_run=close_runs
+    ),
     "restores": Feature(
-        1, (take_backup, amend_training, add_data), continue_run=move_run, finish_run=restore_backup
+        1,
+        (take_backup, amend_training, add_data, draw_sign_up_fault),
+        continue_run=move_run,
+        finish_run=restore_backup,
     ),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),

@@ -28,6 +28,7 @@ from roundledger.protocol.related_runs import VerdictNotice, VerdictReport
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
+from tests.support.links import build_unauthorized_admissions
 from tests.support.related_runs import build_finalization, sign_closing, sign_report
 from tests.support.runs import TEST_TEXT, KeyedRun, derive_key
 
@@ -110,6 +111,7 @@ def build_unauthorized_requests(owner, host, accused=None):
     yield related_runs.SUBMIT_VERDICTS, related_runs.ReportRequest(sign_report(unsigned))
     closing = sign_closing(unsigned, build_finalization(unsigned))
     yield related_runs.SUBMIT_CLOSING, related_runs.ClosingRequest(closing)
+    yield from build_unauthorized_admissions(unsigned, host.index)
     invite_key = derive_key("invite")
     invite = Invite(UNENROLLED_INDEX, True, False, invite_key.public_key)
     for signed in sign_wrongly(owner.key, invite):

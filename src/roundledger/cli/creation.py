@@ -277,6 +277,16 @@ def _check_run_needs_hosts(owner: Owner, role: InviteRole) -> None:
         print_notes("The run has ended, so its invites serve only for `audit --round`.")
 
 
+def select_role(owner: Owner, role: InviteRole | None) -> InviteRole:
+    # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
+    role = role or (
+        InviteRole.BOTH if owner.run.manifest.rules.draws_at_acceptance else InviteRole.HOST
+    )
+    if role != InviteRole.AUDITOR:
+        _check_run_needs_hosts(owner, role)
+    return role
+
+
 def create_invites(
     directory: RunDirectoryArgument,
     count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
@@ -306,12 +316,7 @@ def create_invites(
 
     check_new_file(output)
     owner = Owner(directory)
-    # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
-    role = role or (
-        InviteRole.BOTH if owner.run.manifest.rules.draws_at_acceptance else InviteRole.HOST
-    )
-    if role != InviteRole.AUDITOR:
-        _check_run_needs_hosts(owner, role)
+    role = select_role(owner, role)
     invitations = owner.issue_invitations(
         count,
         is_host=role != InviteRole.AUDITOR,

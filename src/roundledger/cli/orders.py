@@ -1,8 +1,7 @@
-"""`revoke`, `reinstate`, `pardon`, `pause`, `resume`, `end`, `withdraw` and `submit`."""
+"""What the owner's commands share: signing, saving, submitting and reporting an order."""
 
 from __future__ import annotations
 
-import re
 import sys
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -10,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
+from roundledger.cli.options import check_new_file
 from roundledger.cli.output import create_retry_printer, escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -19,8 +18,7 @@ if TYPE_CHECKING:
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.signing import Owner
     from roundledger.protocol.api.fingerprints import SealedFingerprints
-    from roundledger.protocol.identifiers import ParticipantIndex
-    from roundledger.protocol.orders import Action, InviteSelection, Order
+    from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
 
@@ -34,76 +32,6 @@ OutputOption = Annotated[
     typer.Option(help="Sign offline: write the order to this file, for `roundledger submit`."),
 ]
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
-_ParticipantsArgument = Annotated[
-    list[str], typer.Argument(help="Invite ids, participant indexes or ranges, such as 7 10-19.")
-]
-
-
-def revoke_participants(
-    directory: RunDirectoryArgument,
-    participants: _ParticipantsArgument,
-    output: OutputOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Bar participants from rounds that have not opened. Their accepted work stays.
-
-    The id of an unredeemed invite withdraws that invite.
-    """
-    from roundledger.protocol.orders import Revoke, RevokeInvites
-
-    selection = select_invites(directory, participants)
-    indexes = selection.participant_indexes
-    is_assigned = selection.invite_ids or max(indexes) >= selection.min_assigned_index
-    action = RevokeInvites(selection) if is_assigned else Revoke(indexes)
-    issue_order(directory, action, output, as_json)
-
-
-def reinstate_participants(
-    directory: RunDirectoryArgument,
-    participants: _ParticipantsArgument,
-    output: OutputOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Undo a revocation. For a conviction, see `pardon`."""
-    from roundledger.protocol.orders import Reinstate, ReinstateInvites
-
-    selection = select_invites(directory, participants)
-    indexes = selection.participant_indexes
-    action = ReinstateInvites(selection) if selection.invite_ids else Reinstate(indexes)
-    issue_order(directory, action, output, as_json)
-
-
-def pardon_participants(
-    directory: RunDirectoryArgument,
-    participants: _ParticipantsArgument,
-    output: OutputOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """End a conviction or lift a probation, for example after a hardware repair.
-
-    Removed work stays removed, and the first 32 contributions after a conviction are audited twice.
-    """
-    from roundledger.protocol.orders import Pardon
-
-    issue_order(directory, Pardon(fetch_indexes(directory, participants)), output, as_json)
-
-
-def pause_run(
-    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
-) -> None:
-    """Open no new round. Audits, disputes, re-derivation and finalization continue."""
-    from roundledger.protocol.orders import Pause
-
-    issue_order(directory, Pause(), output, as_json)
-
-
-def resume_run(
-    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
-) -> None:
-    """Undo a pause."""
-    from roundledger.protocol.orders import Resume
-
-    issue_order(directory, Resume(), output, as_json)
 
 
 def confirm_action(question: str, is_confirmed: bool) -> None:
@@ -114,150 +42,6 @@ def confirm_action(question: str, is_confirmed: bool) -> None:
 
 def confirm_end(directory: Path, is_confirmed: bool) -> None:
     confirm_action(f"End the run in {escape_text(str(directory))}", is_confirmed)
-
-
-def end_run(
-    directory: RunDirectoryArgument,
-    output: OutputOption = None,
-    is_confirmed: YesOption = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Make the latest opened round the last one. This cannot be undone."""
-    from roundledger.protocol.orders import EndRun
-
-    confirm_end(directory, is_confirmed)
-    issue_order(directory, EndRun(), output, as_json)
-
-
-def withdraw_rounds(
-    directory: RunDirectoryArgument,
-    rounds: Annotated[str, typer.Argument(help="Such as 40, 40-55, or 40- for all from 40 on.")],
-    reason: Annotated[str, typer.Option(help="Shown to every user, in at most 200 characters.")],
-    recommend_round: Annotated[int | None, typer.Option(help="A round to use instead.")] = None,
-    successor: Annotated[str | None, typer.Option(help="The id of a run to use instead.")] = None,
-    output: OutputOption = None,
-    is_confirmed: YesOption = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Tell users, in the certificates, not to use the checkpoints of some rounds."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.protocol.identifiers import RoundNumber
-    from roundledger.protocol.orders import Withdraw
-    from roundledger.protocol.signatures import parse_public_key
-
-    match = re.fullmatch(r"([0-9]{1,15})(-([0-9]{1,15})?)?", rounds.strip())
-    if match is None:
-        raise ConfigurationError(f"{rounds!r:.40} is not a round or a range like 40-55 or 40-")
-    last_round = match[3] if match[2] else match[1]
-    action = Withdraw(
-        int(match[1]),
-        int(last_round) if last_round else None,
-        escape_text(reason),
-        recommend_round,
-        None if successor is None else parse_public_key(successor, "--successor"),
-    )
-    if not action.includes_round(RoundNumber(action.first_round)):
-        raise ConfigurationError(f"the range {rounds!r} is empty")
-    if recommend_round is not None and action.includes_round(RoundNumber(recommend_round)):
-        raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
-    if recommend_round and not output:
-        query_cluster(
-            RunDirectory(directory), lambda session: _check_recommended_round(session, action)
-        )
-    confirm_action(f"Withdraw the rounds {match[0]}", is_confirmed)
-    issue_order(directory, action, output, as_json)
-
-
-async def _check_recommended_round(session: Session, action: Action) -> None:
-    """A notice stays in the certificates for good."""
-    from roundledger.client.reader import Reader
-    from roundledger.protocol.identifiers import RoundNumber
-    from roundledger.protocol.orders import Withdraw
-
-    if not (isinstance(action, Withdraw) and (round_number := action.recommended_round)):
-        return
-    reader = Reader(session)
-    await reader.fetch_takedowns()  # Its read barrier makes the next two reads current.
-    if action in (notices := (await reader.fetch_incidents()).withdrawals):
-        return
-    if round_number > (await reader.fetch_status()).head_round:
-        raise ConfigurationError(f"--recommend-round {round_number} is not committed")
-    if any(notice.includes_round(RoundNumber(round_number)) for notice in notices):
-        raise ConfigurationError(f"--recommend-round {round_number} is withdrawn")
-
-
-def submit_order_file(
-    directory: RunDirectoryArgument,
-    order_file: Annotated[Path, typer.Argument(help="A file that --output or `retire` wrote.")],
-    sign_again: Annotated[
-        bool,
-        typer.Option("--sign-again", help="Complete a superseded file. Needs the owner's key."),
-    ] = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
-    from roundledger.client.state_directory import read_record_kind
-    from roundledger.owner.amendments import check_remaining_rate
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.orders import present_credential, submit_signed_orders
-    from roundledger.owner.renumbering import sign_orders_again
-    from roundledger.owner.signing import (
-        Owner,
-        read_order_credential,
-        read_order_file,
-        read_order_fingerprints,
-        read_order_revocations,
-    )
-    from roundledger.storage.closing_files import CLOSING_KIND
-
-    if read_record_kind(order_file) == CLOSING_KIND:
-        _submit_closing(RunDirectory(directory), order_file, as_json)
-        return
-    orders = read_order_file(order_file, RunDirectory(directory).read_run())
-    run_directory = RunDirectory(directory, read_order_revocations(order_file))
-    owner = Owner(directory) if sign_again else None
-
-    async def submit_file(session: Session) -> Sequence[Signed[Order]]:
-        present_credential(session, read_order_credential(order_file))
-        await _check_removals(run_directory, session, orders)
-        for order in orders:
-            await _check_recommended_round(session, order.body.action)
-            await check_remaining_rate(session, run_directory.read_run(), order.body.action)
-        if owner is None:
-            await submit_signed_orders(session, orders)
-            return orders
-        renumbering = await sign_orders_again(session, owner, orders)
-        print_notes(*renumbering.notes)
-        return renumbering.orders
-
-    _submit_and_report(run_directory, submit_file, as_json, read_order_fingerprints(order_file))
-
-
-def _submit_closing(directory: RunDirectory, path: Path, as_json: bool) -> None:
-    from roundledger.protocol.api.related_runs import SUBMIT_CLOSING, ClosingRequest
-    from roundledger.storage.closing_files import read_closing_file
-
-    request = ClosingRequest(read_closing_file(path))
-    reply = query_cluster(directory, lambda session: session.call_replica(SUBMIT_CLOSING, request))
-    report = {"orders": [], "position": reply.position}
-    print_report(report, "The closing statement is in the ledger.", as_json=as_json)
-
-
-async def _check_removals(
-    directory: RunDirectory, session: Session, orders: Sequence[Signed[Order]]
-) -> None:
-    from roundledger.protocol.orders import RemoveData
-
-    for action in (order.body.action for order in orders):
-        if isinstance(action, RemoveData):
-            from roundledger.owner.takedown.planner import TakedownPlanner
-
-            try:
-                planner = TakedownPlanner(directory, session)
-            except ConfigurationError as error:  # `submit` does not require the run's plug-in.
-                print_notes(f"Not checked: that the removal lists all of its readers: {error}")
-            else:
-                await planner.check_readers(action)
 
 
 def print_notes(*lines: str) -> None:
@@ -320,7 +104,7 @@ def sign_or_issue(
             owner, [action], output, "Pass it to `roundledger submit`.", as_json, fingerprints
         )
     else:
-        _submit_and_report(
+        submit_and_report(
             owner.directory,
             lambda session: issue_actions(session, owner, [action]),
             as_json,
@@ -347,55 +131,7 @@ def save_orders(
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
 
 
-def select_invites(directory: Path, arguments: Sequence[str]) -> InviteSelection:
-    from roundledger.owner.signing import Owner
-    from roundledger.protocol.enrollment import INVITE_ID_PREFIX, parse_invite_id
-    from roundledger.protocol.orders import InviteSelection
-
-    owner, words = Owner(directory), " ".join(arguments).replace(",", " ").split()
-    id_words = dict.fromkeys(word for word in words if word.lower().startswith(INVITE_ID_PREFIX))
-    index_words = [word for word in words if word not in id_words]
-    return InviteSelection(
-        invite_ids=tuple(parse_invite_id(word, owner.key.public_key) for word in id_words),
-        min_assigned_index=owner.count_invites(),
-        participant_indexes=parse_indexes(index_words) if index_words or not id_words else (),
-    )
-
-
-def fetch_indexes(directory: Path, arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
-    """Ask the ledger for the index of each invite id in `arguments`."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.protocol.api.invites import GET_INVITE, InviteRead
-
-    selection = select_invites(directory, arguments)
-
-    async def fetch_all(session: Session) -> list[ParticipantIndex]:
-        requests = map(InviteRead, selection.invite_ids)
-        return [(await session.call_replica(GET_INVITE, i)).participant_index for i in requests]
-
-    fetched = query_cluster(RunDirectory(directory), fetch_all) if selection.invite_ids else ()
-    return tuple(sorted({*selection.participant_indexes, *fetched}))
-
-
-def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
-    from roundledger.owner.signing import MAX_PARTICIPANTS_PER_ORDER
-    from roundledger.protocol.identifiers import ParticipantIndex
-
-    indexes: set[int] = set()
-    for word in " ".join(arguments).replace(",", " ").split() or [""]:
-        match = re.fullmatch(r"([0-9]{1,15})(?:-([0-9]{1,15}))?", word)
-        index_range = range(int(match[1]), int(match[2] or match[1]) + 1) if match else None
-        if not index_range:
-            raise ConfigurationError(f"{word!r:.40} is not a participant index or a range like 3-9")
-        indexes.update(index_range[: MAX_PARTICIPANTS_PER_ORDER + 1])
-        if len(indexes) > MAX_PARTICIPANTS_PER_ORDER:
-            raise ConfigurationError(
-                f"one order can name at most {MAX_PARTICIPANTS_PER_ORDER} participants"
-            )
-    return tuple(map(ParticipantIndex, sorted(indexes)))
-
-
-def _submit_and_report(
+def submit_and_report(
     directory: RunDirectory,
     submit_orders: Callable[[Session], Awaitable[Sequence[Signed[Order]]]],
     as_json: bool,
@@ -451,6 +187,7 @@ def report_other_runs(directory: RunDirectory, action: Action) -> None:
         Revoke,
         RevokeInvites,
     )
+    from roundledger.protocol.profiles import SetProfileVisibility
     from roundledger.protocol.replies import RequestError
 
     match action:
@@ -458,6 +195,8 @@ def report_other_runs(directory: RunDirectory, action: Action) -> None:
             advice = "exclude the data there too"
         case Revoke() | RevokeInvites():
             advice = "revoke the participants there too"
+        case SetProfileVisibility():
+            advice = "repeat the command there"
         case Reinstate() | ReinstateInvites() | Pardon():
             advice = "a participant that it has not inherited needs a new invite"
         case _:

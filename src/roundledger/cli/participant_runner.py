@@ -6,6 +6,7 @@ import re
 import sys
 import threading
 import traceback
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -20,13 +21,16 @@ from roundledger.cli.participant_view import ParticipantView, create_views
 from roundledger.cli.stop_signals import run_until_stopped
 from roundledger.client import volunteer
 from roundledger.client.auditor import ChallengeOutcome
+from roundledger.client.connection import Connection
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
 from roundledger.client.invitation import Invitation, parse_invitation
+from roundledger.client.link_tokens import parse_link_token
 from roundledger.client.machine import Machine
 from roundledger.client.node_urls import add_replica_url
 from roundledger.client.participant import Departure
 from roundledger.client.saved_options import VolunteerOptions, load_options, save_options
+from roundledger.client.sign_up import Applicant, summarize_machine
 from roundledger.client.state_directory import (
     find_latest_invitation,
     find_state_directory,
@@ -35,13 +39,18 @@ from roundledger.client.state_directory import (
 )
 from roundledger.client.succession import SuccessorReplacedError, follow_successor
 from roundledger.concurrency import run_concurrently
+from roundledger.network.tls import normalize_url
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
+from roundledger.protocol.applications import MachineSummary
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.profiles import Profile, normalize_name
+from roundledger.protocol.replies import InvalidRequestError
 
 _AUDIT_CAPACITY_PER_THREAD = 8
 _EXIT_TIMEOUT_SECONDS = 2
@@ -54,9 +63,18 @@ _AUDIT_RESULTS = {
 
 
 class _Volunteer(NamedTuple):
-    invitation: Invitation
+    source: Invitation | Applicant
     directory: Path
     is_auditor: bool
+
+    @property
+    def invite(self) -> Invite:
+        source = self.source
+        return source.invite if isinstance(source, Applicant) else source.invite.body
+
+    def load_invitation(self) -> Invitation | None:
+        """Return None while the key of a link awaits its approval."""
+        return self.source.load_invitation() if isinstance(self.source, Applicant) else self.source
 
 
 class ParticipantRunner:
@@ -68,27 +86,44 @@ class ParticipantRunner:
             )
         else:
             state_directory, options = load_options(state_directory, command)
+        for option_name in "name", "team":
+            if text := given_options.get(option_name):
+                given_options[option_name] = normalize_name(text, f"--{option_name}")
         self._options = options = options.override_fields(**given_options)
         self._command = command
+        self._link_counts: Counter[bytes] = Counter()
+        self._run_ids: set[Digest] = set()
+        self._machine_summary: MachineSummary | None = None
+        self._examination_lock = asyncio.Lock()
         self._volunteers = [
             self._create_volunteer(
                 token, state_directory if options.holds_all_keys or not index else None
             )
             for index, token in enumerate(options.invites)
         ]
-        self._invitation, self._directory, _ = self._volunteers[0]
-        invitations = [item.invitation for item in self._volunteers]
-        if len({item.run_id for item in invitations}) > 1:
+        self._directory = self._volunteers[0].directory
+        if len(self._run_ids) > 1:
             raise ConfigurationError(
                 "the invites are for different runs; start one command for each"
             )
-        if len({item.invite.body.name for item in invitations}) < len(invitations):
+        if len({item.invite.name for item in self._volunteers}) < len(self._volunteers):
             raise ConfigurationError("an invite is given twice")
         self._limits = options.build_limits()
 
     def _create_volunteer(self, token: str, directory: Path | None) -> _Volunteer:
-        invitation = parse_invitation(token)
-        invite, is_host = invitation.invite.body, self._command == "join"
+        """A link that is given several times has one key for each."""
+        source: Invitation | Applicant
+        if link_token := parse_link_token(token):
+            link_id = link_token.link.body.link_id
+            source = Applicant(link_token, directory, self._link_counts[link_id])
+            self._link_counts[link_id] += 1
+            invite, directory, run_id = source.invite, source.directory, link_token.run_id
+        else:
+            source = parse_invitation(token)
+            invite, run_id = source.invite.body, source.run_id
+            directory = directory or find_state_directory(source)
+        self._run_ids.add(run_id)
+        is_host = self._command == "join"
         is_auditor = self._options.audit if is_host else True
         if is_host and not invite.is_host:
             raise ConfigurationError("the invite has no host role; use `roundledger audit` with it")
@@ -97,20 +132,23 @@ class ParticipantRunner:
                 "the invite has no auditor role; use `roundledger join` without --audit"
             )
         is_auditor = invite.is_auditor if is_auditor is None else is_auditor
-        return _Volunteer(invitation, directory or find_state_directory(invitation), is_auditor)
+        return _Volunteer(source, directory, is_auditor)
 
     def add_url(self, url: str) -> None:
         """Look at `url` too for the volunteer's run, or for its successor."""
-        for invitation, directory, _ in self._volunteers:
-            latest = find_latest_invitation(directory, invitation)
-            add_replica_url(get_key_path(directory, latest).with_suffix(".urls"), url)
+        for item in self._volunteers:
+            if invitation := item.load_invitation():
+                latest = find_latest_invitation(item.directory, invitation)
+                add_replica_url(get_key_path(item.directory, latest).with_suffix(".urls"), url)
+            elif isinstance(item.source, Applicant):
+                item.source.add_url(normalize_url(url))
 
     def perform_duties(self, *, as_json: bool) -> None:
         """Work until SIGINT or SIGTERM, or until every key is convicted or its run has ended."""
         count, machine = len(self._volunteers), None
         if count > 1:
             machine = Machine(self._limits, self._options.device, count, self._directory)
-        views = create_views([item.invitation.invite.body.fixed_index for item in self._volunteers])
+        views = create_views([item.invite.fixed_index for item in self._volunteers])
         thread_count = self._limits.compute_share(count).thread_count
         settings = ParticipantSettings(
             is_host=self._command == "join",
@@ -149,7 +187,9 @@ class ParticipantRunner:
             raise ConfigurationError("--round and --host need exactly one invite")
         if max(round_number, host_index) > MAX_INTEGER:
             raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
-        run_id, challenged_headers = self._select_run(run_prefix), []
+        if (invitation := self._volunteers[0].load_invitation()) is None:
+            raise ConfigurationError("the owner has not approved this key; apply without --round")
+        run_id, challenged_headers = self._select_run(invitation, run_prefix), []
         print_retry = create_retry_printer()
 
         def handle_event(event: ParticipantEvent) -> None:
@@ -160,7 +200,7 @@ class ParticipantRunner:
 
         async def run_audit() -> ChallengeOutcome:
             async with volunteer.join_run(
-                self._invitation,
+                invitation,
                 self._directory,
                 limits=self._limits,
                 device=self._options.device,
@@ -178,9 +218,9 @@ class ParticipantRunner:
             outcome = run_until_stopped(runner, run_audit)
             _report_audit(outcome, run_id, round_number, host_index, as_json)
 
-    def _select_run(self, run_prefix: str | None) -> Digest:
+    def _select_run(self, invitation: Invitation, run_prefix: str | None) -> Digest:
         """Every run has its own round numbers, so a wrong guess could call a fake correct."""
-        run_ids = [item.run_id for item in list_invitations(self._directory, self._invitation)]
+        run_ids = [item.run_id for item in list_invitations(self._directory, invitation)]
         prefix = (run_prefix or "").strip().lower()
         if len(matches := [item for item in run_ids if item.hex().startswith(prefix)]) == 1:
             return matches[0]
@@ -196,12 +236,17 @@ class ParticipantRunner:
         view: ParticipantView,
         machine: Machine | None,
     ) -> Departure:
-        invitation, directory, is_auditor = self._volunteers[number]
+        source, directory, is_auditor = self._volunteers[number]
         settings = replace(settings, is_auditor=is_auditor)
 
         def show_failure(error: Exception) -> None:
             view.show_event(RequestFailed(str(error)))
 
+        invitation = (
+            await self._apply(source, view, show_failure)
+            if isinstance(source, Applicant)
+            else source
+        )
         while True:
             try:
                 async with volunteer.join_run(
@@ -214,6 +259,8 @@ class ParticipantRunner:
                     may_restart_process=True,
                     machine=machine,
                     participant_number=number,
+                    name=self._options.name,
+                    team=self._options.team,
                 ) as participant:
                     if number == 0:
                         await self._save_options(show_failure)
@@ -238,8 +285,32 @@ class ParticipantRunner:
                 view.show_refused_claim()
                 return departure
 
+    async def _apply(
+        self, applicant: Applicant, view: ParticipantView, on_error: Callable[[Exception], None]
+    ) -> Invitation:
+        async def examine_machine(connection: Connection) -> MachineSummary:
+            async with self._examination_lock:
+                if self._machine_summary is None:
+                    machine = Machine(self._limits, self._options.device)
+                    self._machine_summary = await summarize_machine(
+                        connection, machine, view.show_examination
+                    )
+                return self._machine_summary
+
+        async def report_application() -> None:
+            view.show_application(applicant.invite.name)
+            await self._save_options(on_error)
+
+        profile = Profile(name=self._options.name or "", team=self._options.team or "")
+        try:
+            return await applicant.wait_for_approval(
+                profile, examine_machine, report_application, on_error
+            )
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"the application is refused: {error}") from error
+
     async def _save_options(self, on_error: Callable[[Exception], None]) -> None:
-        """Call it after the enrollment, so that a failed start replaces no working options."""
+        """Call it once the run has the key, so that a failed start replaces no working options."""
         try:
             await asyncio.to_thread(save_options, self._directory, self._command, self._options)
         except RoundledgerError as error:

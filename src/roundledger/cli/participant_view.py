@@ -101,6 +101,13 @@ class ParticipantView:
     def show_handover(self, url: str) -> None:
         self._print_line(f"The run is complete. Waiting for its successor at {url}.")
 
+    def show_examination(self, message: str) -> None:
+        self._print_line(message, "dim")
+
+    def show_application(self, invite_name: str) -> None:
+        self._print_line(f"Application {invite_name} waits for the owner. Leave this running.")
+        self._status.update(Text.assemble(self._label, "waiting for the owner's approval"))
+
     def show_refused_claim(self) -> None:
         self._print_line("The successor has no invite for this key; ask the owner for one.", "red")
 

@@ -14,8 +14,8 @@ Invites = Annotated[
     list[str] | None,
     typer.Argument(
         envvar="ROUNDLEDGER_INVITE",
-        help="The token from the run's owner, or one for each GPU. Default: those of the last "
-        "start, with its options.",
+        help="An invite or a sign-up link from the run's owner, or one for each GPU. Default: "
+        "those of the last start, with its options.",
         show_default=False,
     ),
 ]
@@ -43,6 +43,10 @@ Device = Annotated[
     typer.Option(help="cpu, or GPUs such as cuda:0,cuda:2. Default: every GPU, or else the CPU."),
 ]
 AuditLimit = Annotated[float | None, typer.Option(help="Limit on audits per round length.")]
+DisplayName = Annotated[
+    str | None, typer.Option(help="Your public name in the rankings. An empty one removes it.")
+]
+Team = Annotated[str | None, typer.Option(help="The public name of your team, likewise.")]
 
 
 def join_run(
@@ -63,6 +67,8 @@ def join_run(
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
     max_audits_per_round: AuditLimit = None,
+    name: DisplayName = None,
+    team: Team = None,
     as_json: JsonOption = False,
 ) -> None:
     """Contribute an update to every round. Stop with Ctrl-C, and continue without arguments."""
@@ -79,6 +85,8 @@ def join_run(
         download_mbit=download_mbit,
         cache_mib=cache_mib,
         max_audits_per_round=max_audits_per_round,
+        name=name,
+        team=team,
     )
     if url:
         runner.add_url(url)
@@ -104,6 +112,8 @@ def audit_run(
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
     max_audits_per_round: AuditLimit = None,
+    name: DisplayName = None,
+    team: Team = None,
     as_json: JsonOption = False,
 ) -> None:
     """Re-execute the contributions that the ledger assigns, and challenge any that differs."""
@@ -124,6 +134,8 @@ def audit_run(
         download_mbit=download_mbit,
         cache_mib=cache_mib,
         max_audits_per_round=max_audits_per_round,
+        name=name,
+        team=team,
     )
     if url:
         runner.add_url(url)

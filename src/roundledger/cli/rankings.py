@@ -11,10 +11,7 @@ from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
 
 if TYPE_CHECKING:
-    from collections.abc import Awaitable
-
-    from roundledger.client.session import Session
-    from roundledger.protocol.api.rankings import RankingsReply
+    from roundledger.protocol.api.rankings import Ranking, TeamRanking
 
 
 def show_rankings(
@@ -24,24 +21,48 @@ def show_rankings(
     offset: Annotated[
         int, typer.Option(min=0, callback=check_encodable, help="The rows to skip.")
     ] = 0,
+    teams: Annotated[bool, typer.Option("--teams", help="Rank the teams instead.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """List the volunteers by the local steps that they computed and audited in final rounds."""
     from roundledger.protocol.api.browsing import PageRead
-    from roundledger.protocol.api.rankings import LIST_RANKINGS
+    from roundledger.protocol.api.rankings import LIST_RANKINGS, LIST_TEAMS
 
-    def fetch_page(session: Session, _: object) -> Awaitable[RankingsReply]:
-        return session.call_replica(LIST_RANKINGS, PageRead(offset=offset, max_count=count))
-
-    reply = query_run(url, owner_key, fetch_page)
+    request = PageRead(offset=offset, max_count=count)
+    if teams:
+        page = query_run(
+            url, owner_key, lambda session, _: session.call_replica(LIST_TEAMS, request)
+        )
+        print_report(
+            {"total_count": page.total_count, "teams": page.teams},
+            _format_row("rank", "keys", "trained steps", "audited steps", "team"),
+            *(_format_work(item, item.key_count, item.team) for item in page.teams),
+            f"{len(page.teams)} of {page.total_count:,} teams with final work.",
+            as_json=as_json,
+        )
+        return
+    reply = query_run(
+        url, owner_key, lambda session, _: session.call_replica(LIST_RANKINGS, request)
+    )
     print_report(
         {"total_count": reply.total_count, "rankings": reply.rankings},
-        f"{'rank':>6} {'participant':>12} {'trained steps':>15} {'audited steps':>15}",
+        _format_row("rank", "participant", "trained steps", "audited steps", "name [team]"),
         *(
-            f"{item.rank:>6} {item.participant_index:>12} {item.executed_step_count:>15,} "
-            f"{item.audited_step_count:>15,}"
+            _format_work(
+                item, item.participant_index, item.name + f" [{item.team}]" * bool(item.team)
+            )
             for item in reply.rankings
         ),
         f"{len(reply.rankings)} of {reply.total_count:,} keys with final work.",
         as_json=as_json,
     )
+
+
+def _format_work(item: Ranking | TeamRanking, number: int, text: str) -> str:
+    counts = f"{item.executed_step_count:,}", f"{item.audited_step_count:,}"
+    return _format_row(item.rank, number, *counts, text)
+
+
+def _format_row(rank: object, number: object, trained: str, audited: str, text: str) -> str:
+    """A volunteer's text comes last, so that no width or direction of it moves a column."""
+    return f"{rank:>6} {number:>12} {trained:>15} {audited:>15}  {text}".rstrip()

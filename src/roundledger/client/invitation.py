@@ -27,7 +27,8 @@ MAX_TOKEN_CHARACTERS = 16_384
 _CHECKSUM_BYTES = 4
 # What mail and chat programs add: whitespace, invisible line-break hints, quotes and brackets.
 _DECORATION = re.compile(r"""[\s\u00ad\u200b\ufeff"'`<>\u2018\u2019\u201c\u201d]""")
-_TOKEN = re.compile(r"rl([0-9]{1,4})_(.*)")
+_LINK_MARKER = "link_"
+_TOKEN = re.compile(rf"rl([0-9]{{1,4}})_({_LINK_MARKER})?(.*)")
 
 
 class _Payload(Record, frozen=True):
@@ -69,9 +70,8 @@ class Invitation(Record, frozen=True):
 
 
 def format_invitation(invitation: Invitation) -> str:
-    """Return the token. It is one word of base32, so letter case does not matter."""
     invite = invitation.invite.body
-    payload = encode(
+    return encode_token(
         _Payload(
             invitation.replica_urls,
             invitation.run_id,
@@ -84,14 +84,22 @@ def format_invitation(invitation: Invitation) -> str:
             invitation.invite_key_seed,
         )
     )
+
+
+def encode_token(record: Record, *, is_link: bool = False) -> str:
+    """Return one word of base32, so letter case does not matter."""
+    payload = encode(record)
     text = base64.b32encode(payload + _compute_checksum(payload)).decode()
-    return f"rl{FORMAT_VERSION}_{text.rstrip('=').lower()}"
+    return f"rl{FORMAT_VERSION}_{_LINK_MARKER * is_link}{text.rstrip('=').lower()}"
 
 
 def parse_invitation(token: str) -> Invitation:
     """Decode and verify a pasted token. Error messages never repeat it."""
+    is_link, encoded_payload = decode_token(token)
+    if is_link:
+        raise ConfigurationError("this is a sign-up link; pass it to `roundledger join`")
     try:
-        payload = decode(_extract_payload(token), _Payload)
+        payload = decode(encoded_payload, _Payload)
         invite_key = SigningKey(payload.invite_key_seed).public_key
         invite = Signed(
             Invite(payload.holder, payload.is_host, payload.is_auditor, invite_key),
@@ -114,7 +122,8 @@ def _compute_checksum(payload: bytes) -> bytes:
     return hash_bytes("invitation", payload)[:_CHECKSUM_BYTES]
 
 
-def _extract_payload(token: str) -> bytes:
+def decode_token(token: str) -> tuple[bool, bytes]:
+    """Return whether it is a sign-up link, and its payload."""
     if len(token) > MAX_TOKEN_CHARACTERS:
         raise ConfigurationError(
             f"the invite has {len(token)} characters; the limit is {MAX_TOKEN_CHARACTERS}"
@@ -122,7 +131,7 @@ def _extract_payload(token: str) -> bytes:
     match = _TOKEN.fullmatch(_DECORATION.sub("", token).lower())
     if match is None:
         raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
-    version, text = match.groups()
+    version, link_marker, text = match.groups()
     check_format_version("the invite", int(version), FORMAT_VERSION)
     damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
     try:
@@ -132,4 +141,4 @@ def _extract_payload(token: str) -> bytes:
     payload, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
     if checksum != _compute_checksum(payload):
         raise ConfigurationError(damage_message)
-    return payload
+    return bool(link_marker), payload

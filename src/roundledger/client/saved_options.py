@@ -30,6 +30,8 @@ class VolunteerOptions(Message, frozen=True, kw_only=True):
     max_audits_per_round: float | None = None
     # Whether all keys are in the directory of this file, and not in each invite's default one.
     holds_all_keys: bool = False
+    name: str | None = None
+    team: str | None = None
 
     def __repr__(self) -> str:
         return "VolunteerOptions()"  # An invite is a secret.

@@ -47,10 +47,14 @@ def get_key_path(state_directory: Path, invitation: Invitation) -> Path:
 
 
 def find_state_directory(invitation: Invitation) -> Path:
+    return find_key_directory(format_participant_id(invitation))
+
+
+def find_key_directory(key_name: str) -> Path:
     """Return the default directory that holds the key, or else the first writable one."""
-    candidates = [root / format_participant_id(invitation) for root in iterate_default_roots()]
+    candidates = [root / key_name for root in iterate_default_roots()]
     for directory in candidates:
-        if os.access(get_key_path(directory, invitation), os.F_OK):
+        if os.access(directory / f"{key_name}.key", os.F_OK):
             return directory
     for directory in candidates:
         with suppress(OSError):
@@ -96,10 +100,10 @@ def read_record_kind(path: Path) -> str:
 
 
 def read_key(path: Path) -> SigningKey | None:
-    return SigningKey(_read_seed(path)) if path.exists() else None
+    return SigningKey(read_seed(path)) if path.exists() else None
 
 
-def _read_seed(path: Path) -> bytes:
+def read_seed(path: Path) -> bytes:
     if record := _read_successor_key(path):
         return record.seed
     return read_record_file(path, _KEY_FILE_KIND, bytes, is_secret=True)
@@ -111,9 +115,12 @@ def _read_successor_key(path: Path) -> _SuccessorKey | None:
     return read_record_file(path, _SUCCESSOR_KEY_FILE_KIND, _SuccessorKey, is_secret=True)
 
 
-def create_key(path: Path) -> SigningKey:
-    seed = secrets.token_bytes(KEY_SEED_BYTES)
+def write_seed(path: Path, seed: bytes) -> None:
     write_record_file(path, _KEY_FILE_KIND, seed, is_secret=True)
+
+
+def create_key(path: Path) -> SigningKey:
+    write_seed(path, seed := secrets.token_bytes(KEY_SEED_BYTES))
     return SigningKey(seed)
 
 
@@ -121,8 +128,9 @@ def save_successor(state_directory: Path, invitation: Invitation, successor: Inv
     """Make `successor` the run that follows that of `invitation`, instead of any other."""
     link_path = _get_link_path(state_directory, invitation)
     replaced = _find_successor(state_directory, invitation)
-    seed = _read_seed(get_key_path(state_directory, replaced or invitation))
-    record = _SuccessorKey(seed, invitation.run_id, successor)
+    if not (key_path := get_key_path(state_directory, replaced or invitation)).exists():
+        create_key(key_path)  # The invite is unredeemed.
+    record = _SuccessorKey(read_seed(key_path), invitation.run_id, successor)
     # First, because the disk may be full.
     for item in filter(None, (invitation, replaced)):
         shutil.rmtree(state_directory / format_directory_name(item.run_id), ignore_errors=True)

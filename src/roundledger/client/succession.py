@@ -1,4 +1,4 @@
-"""Follows a run to its successor, with the same key and participant index."""
+"""Follows a run to its successor, with the same key and participant index, or an unused invite."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
@@ -21,6 +21,7 @@ from roundledger.client.state_directory import (
     save_successor,
 )
 from roundledger.concurrency import retry_until_success, run_concurrently
+from roundledger.protocol.api.admission import GET_HANDOVER
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
@@ -30,7 +31,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import HandOver
-from roundledger.protocol.replies import InvalidRequestError, RequestError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, RequestError
 from roundledger.protocol.signatures import SigningKey, verify_signature
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import StorageError
@@ -110,6 +111,21 @@ async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandO
     return None
 
 
+async def fetch_unredeemed_handover(
+    connection: Connection, invitation: Invitation
+) -> HandOver | None:
+    """Return the hand-over that an invite must follow because it was too late for its run."""
+    invite = invitation.invite.body
+    if invite.issuing_run_id and (
+        handover := (await connection.session.call_replica(GET_HANDOVER, Read())).handover
+    ):
+        try:
+            await connection.fetch_invited_participant(invite)
+        except NotFoundError:
+            return handover
+    return None
+
+
 async def _read_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
     key = await _load_key(state_directory, invitation)
     async with _connect_saved_run(invitation, state_directory) as connection:
@@ -117,6 +133,8 @@ async def _read_handover(invitation: Invitation, state_directory: Path) -> HandO
         if not (await connection.fetch_status()).is_run_complete:
             return None
         invite = invitation.invite.body
+        if handover := await fetch_unredeemed_handover(connection, invitation):
+            return handover
         if (index := invite.fixed_index) is None:
             index = (await connection.fetch_invited_participant(invite)).participant_index
         presence = Presence(index, 0, False)
@@ -211,9 +229,11 @@ async def _build_own_handover(invitation: Invitation, state_directory: Path) -> 
 
 async def _load_key(state_directory: Path, invitation: Invitation) -> SigningKey:
     key_path = get_key_path(state_directory, invitation)
-    if (key := await asyncio.to_thread(read_key, key_path)) is None:
+    if key := await asyncio.to_thread(read_key, key_path):
+        return key
+    if not invitation.invite.body.issuing_run_id:
         raise ConfigurationError(f"the successor run needs the key {key_path}")
-    return key
+    return SigningKey(invitation.invite_key_seed)  # Any key can claim an unredeemed invite.
 
 
 async def _claim_invite(
@@ -250,8 +270,9 @@ async def _claim_invite(
             # The session may know one replica by two URLs.
             refusal_count=min(WITNESS_COUNT, len(connection.run.manifest.replica_keys)),
         )
+    invite = reply.invite or invitation.invite
     return replace(
-        invitation, replica_urls=urls, run_id=run_id, invite=reply.invite, system_roots=system_roots
+        invitation, replica_urls=urls, run_id=run_id, invite=invite, system_roots=system_roots
     )
 
 
@@ -282,5 +303,6 @@ async def _save_with_retries(
 
 
 def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
-    verify_signature(successor.run_id, successor.invite, invitation.owner_key)
+    if successor.invite != invitation.invite:
+        verify_signature(successor.run_id, successor.invite, invitation.owner_key)
     save_successor(state_directory, invitation, successor)

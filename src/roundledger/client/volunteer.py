@@ -1,7 +1,7 @@
 """Takes part in a run from this machine: its key, its self-test and its resource limits."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 from random import Random
@@ -31,8 +31,10 @@ from roundledger.client.machine import Machine, MachinePlan
 from roundledger.client.machine import ResourceLimits as ResourceLimits
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
+from roundledger.client.profiles import publish_profile
 from roundledger.client.reinstallation import restart_when_restored, verify_restart
 from roundledger.client.runner import ProgramRunner
+from roundledger.client.session import Session
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.state_directory import (
     create_key,
@@ -46,6 +48,7 @@ from roundledger.client.succession import (
     SuccessorReplacedError,
     SuccessorWatcher,
     fetch_handover,
+    fetch_unredeemed_handover,
     follow_successor,
 )
 from roundledger.client.trace_files import TraceFiles
@@ -60,7 +63,10 @@ from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
+from roundledger.protocol.orders import HandOver
+from roundledger.protocol.profiles import normalize_name
+from roundledger.protocol.replies import InvalidRequestError, RequestError, WrongNodeError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.protocol.upload_credentials import format_credential
 from roundledger.storage.disk import FileDisk
@@ -84,6 +90,8 @@ class _Location(NamedTuple):
     run: Run
     node_urls: dict[str, str]
     reached_url: str
+    # Set if the run was handed over before the invite was redeemed.
+    missed_handover: HandOver | None
 
 
 @asynccontextmanager
@@ -99,6 +107,8 @@ async def join_run(
     run_id: Digest | None = None,
     machine: Machine | None = None,
     participant_number: int = 0,
+    name: str | None = None,
+    team: str | None = None,
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
@@ -112,7 +122,10 @@ async def join_run(
 
     Several calls can share one download of the weights through a `machine`, which then replaces
     `limits` and `device`. Each has another `participant_number` below its `participant_count`.
+
+    `name` and `team` become public. None keeps the present one, and an empty string removes it.
     """
+    name, team = name and normalize_name(name, "name"), team and normalize_name(team, "team")
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
     machine = machine or Machine(limits or ResourceLimits(), device)
@@ -122,6 +135,12 @@ async def join_run(
         await asyncio.to_thread(synchronize_generations, state_directory, invitation.owner_key)
         while True:
             location = await _locate_run(invitation, state_directory, run_id, on_event)
+            if location.missed_handover and not run_id:
+                if await _follow_handover(location, state_directory, on_event):
+                    continue
+                raise InvalidRequestError(
+                    "the run's successor refuses the invite; ask for a new one"
+                )
             run, node_urls, saved_key = location.run, location.node_urls, location.saved_key
             program_name = run.manifest.recipe.program.name
             is_plugin = not is_built_in(program_name)
@@ -234,10 +253,31 @@ async def join_run(
                 signing_history=signing_history,
                 download_limit=transport.download_limit,
             )
-            await _enroll_key(participant, key_path, is_new=saved_key is None)
+            try:
+                await _enroll_key(participant, key_path, is_new=saved_key is None)
+            except InvalidRequestError as error:
+                if invitation.invite.body.link and await fetch_handover(
+                    invitation, state_directory
+                ):
+                    raise SuccessorReplacedError("the run was handed over meanwhile") from error
+                raise
             if invitation.invite.body.fixed_index is None:
                 set_credential(participant.participant_index)
+            if (name, team) != (None, None):
+                session = Session(transport, NodeRole.REPLICA.select_names(node_urls), Random())
+                index = participant.participant_index
+                publication = publish_profile(session, run.run_id, index, signing_key, name, team)
+                scope.create_task(_report_refusal(publication, on_event))
             yield participant
+
+
+async def _report_refusal(
+    publication: Awaitable[None], on_event: Callable[[ParticipantEvent], None]
+) -> None:
+    try:
+        await publication
+    except RequestError as error:
+        on_event(RequestFailed(f"the name and team are unchanged: {error}"))
 
 
 async def _locate_run(
@@ -279,7 +319,10 @@ async def _locate_run(
 async def _follow_handover(
     location: _Location, state_directory: Path, on_event: Callable[[ParticipantEvent], None]
 ) -> bool:
-    if not (handover := await fetch_handover(location.invitation, state_directory)):
+    handover = location.missed_handover or await fetch_handover(
+        location.invitation, state_directory
+    )
+    if not handover:
         return False
     return await follow_successor(
         location.invitation,
@@ -322,7 +365,7 @@ async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool)
     except InvalidRequestError as error:
         if is_new and not await participant.is_key_enrolled():
             await asyncio.to_thread(key_path.unlink)
-        if "is revoked" in str(error):
+        if "already" not in str(error):
             raise InvalidRequestError(f"{error}. Ask the owner for a new invite") from error
         raise InvalidRequestError(
             f"{error}. An invite works only with the key that first used it: restore that key "
@@ -336,8 +379,8 @@ async def _fetch_run(
     saved_urls: dict[str, str],
     retry_timeout_ms: int | None,
     on_event: Callable[[ParticipantEvent], None],
-) -> tuple[Run, dict[str, str], str]:
-    """Return the run, the URLs that it publishes, and the URL that answered."""
+) -> tuple[Run, dict[str, str], str, HandOver | None]:
+    """Return the last fields of `_Location`."""
     try:
         async with connect_run(
             list_replica_urls(invitation, saved_urls),
@@ -347,7 +390,8 @@ async def _fetch_run(
             retry_timeout_ms=retry_timeout_ms,
             on_retry=lambda error: on_event(RequestFailed(str(error))),
         ) as connection:
-            return connection.run, connection.published_urls, connection.reached_url
+            handover = await fetch_unredeemed_handover(connection, invitation)
+            return connection.run, connection.published_urls, connection.reached_url, handover
     except WrongNodeError as error:
         raise VerificationError(
             f"the invite is for run {invitation.run_id.hex()}, but none of its URLs serves that "

@@ -16,6 +16,8 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run, compute_run_id, verify_manifest
+from roundledger.protocol.probation import RequestTrial
+from roundledger.protocol.profiles import RecordProfile
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 
 
@@ -44,6 +46,10 @@ def iterate_signed_statements(
         case entries.RecordVerdict(verdict):
             yield verdict.header, verdict.header.body.executor_index
             yield from ((proof.claim, proof.party_index) for proof in verdict.fraud_proofs)
+        case RecordProfile(change):
+            yield change, change.body.participant_index
+        case RequestTrial(trial):
+            yield trial.header, trial.header.body.executor_index
         case entries.RecordVariation(header):
             yield header, header.body.executor_index
         case entries.RecordEquivocation(proof) | entries.SuspectEquivocation(proof):

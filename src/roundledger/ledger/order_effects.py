@@ -2,11 +2,14 @@
 
 from typing import cast
 
+from msgspec.structs import replace
+
 from roundledger.ledger.invites import list_selected_indexes
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import nodes, orders
+from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.signatures import Signed
 
 _REVOCATIONS = orders.Revoke, orders.RevokeInvites
@@ -34,6 +37,9 @@ def _undoes_action(state: LedgerState, later: orders.Action, earlier: orders.Act
             return True
         case orders.ReplaceReplicaKey(first_index), orders.ReplaceReplicaKey(second_index):
             return first_index == second_index
+        case SetProfileVisibility(first), SetProfileVisibility(second):
+            shared_indexes = set(first.participant_indexes) & set(second.participant_indexes)
+            return first.is_hidden != second.is_hidden and bool(shared_indexes)
         case orders.AddReferee(first_index), orders.RemoveReferee(second_index):
             return first_index == second_index
         case nodes.AddNode(node), nodes.RemoveNode(removed_node):
@@ -89,8 +95,10 @@ def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> N
 def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
     """Return False for a retry whose effect holds. Raise if no entry can give that effect."""
     order, applied = signed_order.body, [item.body for item in state.orders]
-    if isinstance(order.action, _REINSTATEMENTS):
-        for index in sorted(state.convictions.keys() & _list_subjects(state, order.action)):
+    if isinstance(named := order.action, _REINSTATEMENTS):
+        if isinstance(named, orders.ReinstateInvites):  # A link's convicted keys stay convicted.
+            named = orders.ReinstateInvites(replace(named.selection, link_ids=()))
+        for index in sorted(state.convictions.keys() & _list_subjects(state, named)):
             raise RejectedCommandError(
                 f"participant {index} is convicted, and `reinstate` undoes only a revocation"
             )

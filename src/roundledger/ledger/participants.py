@@ -10,6 +10,7 @@ from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.final_audits import discard_settled_audits
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
 from roundledger.ledger.audits.probation import check_inherited_probation, inherit_probation
+from roundledger.ledger.inheritance import apply_inheritance, check_inheritance
 from roundledger.ledger.invites import (
     assign_index,
     check_enrollment,
@@ -17,6 +18,7 @@ from roundledger.ledger.invites import (
     list_selected_indexes,
 )
 from roundledger.ledger.nodes import apply_node_order, check_node_order
+from roundledger.ledger.profiles import check_visibility, set_visibility
 from roundledger.ledger.retirement import check_retirement
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
@@ -24,6 +26,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
@@ -48,6 +51,7 @@ from roundledger.protocol.orders import (
     Withdraw,
 )
 from roundledger.protocol.probation import InheritProbation
+from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.signatures import Signed
 
 
@@ -123,6 +127,10 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         check_pardon(state, action.participant_indexes)
     if isinstance(action, RevokeInvites):
         check_selection(state, action.selection)
+    if isinstance(action, SetProfileVisibility):
+        check_visibility(state, action.visibility)
+    if isinstance(action, Inherit):
+        check_inheritance(state, action.inheritance)
     if isinstance(action, Retire):
         check_retirement(state)
     if isinstance(action, InheritProbation):
@@ -162,6 +170,10 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.participants[index].audits.probation_count = contribution_count
         case InheritProbation(probation):
             inherit_probation(state, probation)
+        case SetProfileVisibility(visibility):
+            set_visibility(state, visibility)
+        case Inherit(inheritance):
+            apply_inheritance(state, inheritance)
         case Pause():
             state.is_paused = True
         case Resume():

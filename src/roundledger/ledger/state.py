@@ -10,6 +10,7 @@ from itertools import takewhile
 from msgspec import Struct, field
 
 from roundledger.ledger.audits.state import AuditState, create_audit_state
+from roundledger.ledger.registry import Registry
 from roundledger.ledger.related_runs.state import RelatedRuns, create_related_runs
 from roundledger.ledger.round_state import Base, Round
 from roundledger.ledger.table.encoding import decode_with_table, encode_with_table
@@ -161,6 +162,7 @@ class LedgerState(Struct):
     invite_indexes: dict[bytes, ParticipantIndex] = field(default_factory=dict)
     revoked_invites: dict[bytes, None] = field(default_factory=dict)
     next_participant_index: int = 0
+    registry: Registry = field(default_factory=Registry)
     # Enrolled with that role, and neither revoked nor convicted.
     active_hosts: set[ParticipantIndex] = field(default_factory=set)
     active_auditors: set[ParticipantIndex] = field(default_factory=set)

@@ -13,6 +13,7 @@ from roundledger.ledger.levels import record_level_report
 from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.presumptions import presume_fakes
+from roundledger.ledger.profiles import record_profile
 from roundledger.ledger.related_runs.commands import apply_related_command, convict_enrolled_keys
 from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.revisions import activate_revision
@@ -23,6 +24,7 @@ from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
 from roundledger.protocol.levels import RecordLevel
+from roundledger.protocol.profiles import RecordProfile
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             convict_enrolled_keys(state, [participants.enroll_participant(state, enrollment)])
         case entries.ApplyOrder(order):
             participants.apply_order(state, order)
+        case RecordProfile(change):
+            record_profile(state, change.body)
         case entries.ActivateRevision():
             activate_revision(state, command)
         case entries.RecordReport() | entries.RecordClosing():

@@ -18,7 +18,7 @@ from roundledger.client.weights_cache import WeightsCache
 from roundledger.network.tls import CertificateId
 from roundledger.owner.carried_data import CarriedDatasets
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.inheritance import fetch_inherited_participants
+from roundledger.owner.inheritance import fetch_inheritance, fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions, present_credential
 from roundledger.owner.parent import (
     ParentCheckpoint,
@@ -354,6 +354,7 @@ class Predecessor:
             await self._fetch_ancestry(session),
         )
         await check_undisputed(session, last_round)
+        inheritance = await fetch_inheritance(session, self.owner)
         participants = await fetch_inherited_participants(session, self.owner, orders)
         certificate = await fetch_current_certificate(session, run, round_number)
         return ParentCheckpoint(
@@ -365,6 +366,7 @@ class Predecessor:
             step_count=step_count,
             participants=participants,
             actions=successor.carried.actions,
+            inheritance=inheritance,
         )
 
 

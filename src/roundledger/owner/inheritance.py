@@ -2,17 +2,23 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from fractions import Fraction
 from itertools import count
+from typing import TypeVar
+
+from msgspec.structs import astuple, replace
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import run_concurrently
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.signing import Owner
+from roundledger.protocol.api.admission import GET_INHERITANCE, OwnerProof, OwnerRead
 from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.api.reads import ParticipantReply
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
+from roundledger.protocol.inheritance import AncestorKey, Credit, Inherit, Inheritance
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import (
     Action,
@@ -24,9 +30,16 @@ from roundledger.protocol.orders import (
     RevokeInvites,
 )
 from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
+from roundledger.protocol.progress import count_step_tokens
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
 from roundledger.verify.downloads import fetch_enrollment
+
+# A key takes at most 400 bytes, and an order at most 1 MiB.
+ITEMS_PER_ORDER = 2_000
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -70,7 +83,9 @@ def write_inheritance(
             order = owner_key.sign(run.run_id, Order(next(numbers), action))
         invite = owner_key.sign(run.run_id, item.invite)
         invites.append(InheritedInvite(invite, item.public_key, order))
-    orders = [owner_key.sign(run.run_id, Order(next(numbers), item)) for item in actions]
+    # A replica that lacks the invites must not let the later orders supersede the probations.
+    orders = [item.probation_order for item in invites if item.probation_order]
+    orders += [owner_key.sign(run.run_id, Order(next(numbers), item)) for item in actions]
     for holder in _list_invite_holders(directory, run):
         if invites:
             holder.write_inherited_invites(invites)
@@ -98,12 +113,23 @@ def _read_probation(action: object) -> tuple[int, ProbationStatus]:
 
 
 def _list_revoked_indexes(orders: Sequence[Signed[Order]], invites: Iterable[Invite]) -> set[int]:
+    """It is complete for the inherited keys that have not followed."""
     indexes: set[int] = set()
     indexes_by_id = {invite.invite_id: invite.participant_index for invite in invites}
+    link_keys: list[AncestorKey] = []
     for action in (order.body.action for order in orders):
+        if isinstance(action, Inherit):
+            link_keys += (key for key in action.inheritance.keys if key.link_id)
         if isinstance(action, RevokeInvites | ReinstateInvites):
-            ids = indexes_by_id.keys() & action.selection.invite_ids
-            selected = (*action.selection.participant_indexes, *map(indexes_by_id.__getitem__, ids))
+            ids, link_ids = (
+                indexes_by_id.keys() & action.selection.invite_ids,
+                action.selection.link_ids,
+            )
+            selected = (
+                *action.selection.participant_indexes,
+                *map(indexes_by_id.__getitem__, ids),
+                *(key.participant_index for key in link_keys if key.link_id in link_ids),
+            )
             action = Revoke(selected) if isinstance(action, RevokeInvites) else Reinstate(selected)
         if isinstance(action, Revoke):
             indexes.update(action.participant_indexes)
@@ -121,8 +147,9 @@ def select_participants(
     participants: dict[int, InheritedParticipant] = {
         item.invite.participant_index: item for item in _read_inherited_participants(owner)
     }
-    barred_indexes: set[int] = set()
+    barred_indexes = _list_revoked_indexes(orders, (item.invite for item in participants.values()))
     for enrollment, reply in enrolled:
+        barred_indexes.discard(reply.participant_index)
         if reply.is_revoked or reply.conviction:
             barred_indexes.add(reply.participant_index)
         participants[reply.participant_index] = InheritedParticipant(
@@ -131,8 +158,43 @@ def select_participants(
             reply.probation_count,
             reply.probation,
         )
-    barred_indexes |= _list_revoked_indexes(orders, (item.invite for item in participants.values()))
     return [participants[index] for index in sorted(participants.keys() - barred_indexes)]
+
+
+async def fetch_inheritance(session: Session, owner: Owner) -> Inheritance:
+    request = OwnerRead(owner.key.sign(owner.run.run_id, OwnerProof()))
+    return (await session.call_replica(GET_INHERITANCE, request)).inheritance
+
+
+def split_inheritance(
+    inheritance: Inheritance,
+    participants: Sequence[InheritedParticipant],
+    parent_recipe: Recipe,
+    recipe: Recipe,
+) -> list[Inherit]:
+    """Return orders of a bounded size, with credit in the steps of `recipe`."""
+    old_tokens, new_tokens = count_step_tokens(parent_recipe), count_step_tokens(recipe)
+    scale = Fraction(old_tokens, new_tokens) if old_tokens and new_tokens else Fraction(1)
+
+    def convert_key(key: AncestorKey) -> AncestorKey:
+        round_count, *step_counts = astuple(key.credit)
+        return replace(key, credit=Credit(round_count, *(round(scale * i) for i in step_counts)))
+
+    # A key can enroll between the two reads.
+    invites = (item.invite for item in participants)
+    keys = {i.participant_index: AncestorKey(i.participant_index, i.invite_id) for i in invites}
+    keys |= {key.participant_index: convert_key(key) for key in inheritance.keys}
+    parts = [
+        *(Inheritance(links=part) for part in _split_items(inheritance.links)),
+        *(Inheritance(keys=part) for part in _split_items([keys[i] for i in sorted(keys)])),
+        *(Inheritance(revoked_ids=part) for part in _split_items(inheritance.revoked_ids)),
+        Inheritance(run_ids=inheritance.run_ids),
+    ]
+    return list(map(Inherit, parts))
+
+
+def _split_items(items: Sequence[T]) -> list[tuple[T, ...]]:
+    return [tuple(items[i : i + ITEMS_PER_ORDER]) for i in range(0, len(items), ITEMS_PER_ORDER)]
 
 
 async def fetch_inherited_participants(

@@ -20,6 +20,7 @@ from roundledger.protocol.api.browsing import LIST_DISPUTES
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.inheritance import Inheritance
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.orders import Action
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe, RecipeV2
@@ -147,7 +148,8 @@ class ParentCheckpoint(ParentRun):
     optimizer_rows: NDArray[np.int16] | None = None
     step_count: int = 0
     participants: Sequence[InheritedParticipant] = ()
-    # The new run's first orders.
+    inheritance: Inheritance | None = None
+    # The new run's first orders, after those of `inheritance`.
     actions: Sequence[Action] = ()
 
     def build_stripe(self, recipe: Recipe, stripe_index: int) -> NDArray[np.int32] | StripeState:

@@ -1,4 +1,4 @@
-"""What the owner's key signs, offline, after the manifest: invites and orders."""
+"""What the owner's key signs, offline, after the manifest: invites, links and orders."""
 
 import secrets
 import time
@@ -9,9 +9,10 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec.structs import fields
+from msgspec.structs import astuple, fields
 
 from roundledger.client.invitation import Invitation
+from roundledger.client.link_tokens import LinkToken, PartySeeds
 from roundledger.client.state_directory import find_state_home
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import CertificateId, normalize_url
@@ -23,7 +24,10 @@ from roundledger.protocol.enrollment import (
     INVITE_ID_RANDOM_BYTES,
     Invite,
     InviteHolder,
+    Party,
+    SignUpLink,
     build_invite_id,
+    build_link_id,
 )
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
@@ -142,7 +146,39 @@ class Owner:
         min_index = ParticipantIndex(self.count_invites())
         random_ids = (secrets.token_bytes(INVITE_ID_RANDOM_BYTES) for _ in range(count))
         invite_ids = (build_invite_id(self.key.public_key, item) for item in random_ids)
-        return [sign_invitation(InviteHolder(invite_id=i, min_index=min_index)) for i in invite_ids]
+        # After a hand-over, an invite serves only to check this run's rounds.
+        run_id = None if self.directory.handover_marker_path.exists() else self.run.run_id
+        holders = (
+            InviteHolder(invite_id=i, min_index=min_index, run_id=run_id) for i in invite_ids
+        )
+        return list(map(sign_invitation, holders))
+
+    def issue_link(
+        self,
+        quota: int,
+        expiry_seconds: int,
+        *,
+        is_host: bool = True,
+        is_auditor: bool = False,
+        operator: str | None = None,
+    ) -> LinkToken:
+        """Return a sign-up link. Its keys need no approval if it has an `operator`."""
+        seeds = party = None
+        if operator is not None:
+            seeds = PartySeeds(generate_seed(), self._derive_invite_seed(operator))
+            party = Party(*(SigningKey(seed).public_key for seed in astuple(seeds)))
+        owner_key, run_id = self.key.public_key, self.run.run_id
+        link = SignUpLink(
+            expiry_seconds=expiry_seconds,
+            is_auditor=is_auditor,
+            is_host=is_host,
+            link_id=build_link_id(owner_key, secrets.token_bytes(INVITE_ID_RANDOM_BYTES)),
+            min_index=ParticipantIndex(self.count_invites()),
+            party=party,
+            quota=quota,
+        )
+        urls, system_roots = self._read_replica_urls()
+        return LinkToken(urls, run_id, owner_key, system_roots, self.key.sign(run_id, link), seeds)
 
     def create_invitations(
         self,
@@ -259,19 +295,24 @@ class Owner:
             raise ConfigurationError(f"{count=} is not in 0..{MAX_INVITES_PER_CALL}")
         if not is_host and not is_auditor:
             raise ConfigurationError("an invite needs the host role, the auditor role or both")
-        cluster, replica_names = self.directory.read_urls(), self.run.manifest.list_replica_names()
-        if missing_names := [name for name in replica_names if name not in cluster.urls]:
-            raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
-        urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
+        urls, system_roots = self._read_replica_urls()
         operator_seed = None if operator is None else self._derive_invite_seed(operator)
 
         def sign_invitation(holder: ParticipantIndex | InviteHolder) -> Invitation:
             seed, run_id = operator_seed or generate_seed(), self.run.run_id
             invite = Invite(holder, is_host, is_auditor, SigningKey(seed).public_key)
             signed, owner_key = self.key.sign(run_id, invite), self.key.public_key
-            return Invitation(urls, run_id, owner_key, signed, seed, cluster.own_certificates)
+            return Invitation(urls, run_id, owner_key, signed, seed, system_roots)
 
         return sign_invitation
+
+    def _read_replica_urls(self) -> tuple[tuple[str, ...], bool]:
+        """Return them, and whether they have publicly trusted certificates."""
+        cluster, replica_names = self.directory.read_urls(), self.directory.read_nodes().voter_names
+        if missing_names := [name for name in replica_names if name not in cluster.urls]:
+            raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
+        urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
+        return urls, cluster.own_certificates
 
     def _derive_invite_seed(self, operator: str) -> KeySeed:
         """The ledger recognizes one operator's invites by their shared key."""

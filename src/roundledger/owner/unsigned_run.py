@@ -12,7 +12,7 @@ from roundledger.network.certificates import RunAuthority
 from roundledger.owner.archive_defaults import choose_archive_content, declare_second_copy
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
-from roundledger.owner.inheritance import write_inheritance
+from roundledger.owner.inheritance import split_inheritance, write_inheritance
 from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.program_trial import verify_plugin
@@ -132,7 +132,12 @@ class UnsignedRun:
 
     def _write_owner(self, staged: RunDirectory, run: Run, parent: ParentCheckpoint | None) -> None:
         participants, actions = (parent.participants, parent.actions) if parent else ((), ())
+        ancestor_keys = parent.inheritance.keys if parent and parent.inheritance else ()
+        if parent and parent.inheritance:
+            recipes = parent.recipe, run.manifest.recipe
+            actions = (*split_inheritance(parent.inheritance, participants, *recipes), *actions)
         invite_count = max(
+            *(key.participant_index + 1 for key in ancestor_keys),
             self._predecessor.count_invites() if self._predecessor else 0,
             *(item.invite.participant_index + 1 for item in participants),
             0,

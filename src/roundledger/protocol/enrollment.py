@@ -1,16 +1,17 @@
-"""Invites, and the enrollments that redeem them."""
+"""Invites, sign-up links, and the enrollments that redeem them."""
 
 import re
 from typing import Annotated
 
 import msgspec
 
-from roundledger.protocol.digests import hash_values
-from roundledger.protocol.encoding import NamedRecord, Record
+from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.encoding import NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.identifiers import ParticipantField, ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import (
+    NamedStatement,
     PublicKey,
     Signature,
     Signed,
@@ -20,18 +21,51 @@ from roundledger.protocol.signatures import (
 )
 
 INVITE_ID_PREFIX = "id_"
+LINK_ID_PREFIX = "link_"
 INVITE_ID_RANDOM_BYTES = 8
 _INVITE_ID_BYTES = INVITE_ID_RANDOM_BYTES + 2
 # Random bytes, then a checksum: nothing else tells a mistyped id from that of an unredeemed invite.
 InviteId = Annotated[bytes, msgspec.Meta(min_length=_INVITE_ID_BYTES, max_length=_INVITE_ID_BYTES)]
 
 
+class Party(Record, frozen=True):
+    # Signs the invites of the link. The operator's key could not: an earlier link may leak it.
+    link_key: PublicKey
+    # Their `invite_key`.
+    operator_key: PublicKey
+
+
+class SignUpLink(NamedStatement, frozen=True, kw_only=True):
+    """Admits up to `quota` keys, each with an invite that `build_link_invite` derives."""
+
+    DOMAIN = "sign-up-link"
+
+    # Unix time. Replicas check it, because ledger time is not that of a calendar.
+    expiry_seconds: Unsigned
+    is_auditor: bool = False
+    is_host: bool = False
+    link_id: InviteId
+    # See `InviteHolder`.
+    min_index: ParticipantField = ParticipantIndex(0)
+    # None: the owner signs each invite, and so approves its key.
+    party: Party | None = None
+    quota: Positive
+
+    @property
+    def name(self) -> str:
+        return LINK_ID_PREFIX + self.link_id.hex()
+
+
 class InviteHolder(NamedRecord, frozen=True, kw_only=True):
     invite_id: InviteId
+    link: Signed[SignUpLink] | None = None
     # The ledger assigns no lower index, because invites that name their index may be unredeemed.
     min_index: ParticipantField = ParticipantIndex(0)
     # Only an inherited invite has one: that which the parent run assigned.
     participant_index: ParticipantField | None = None
+    # The run for which the invite and `link` are signed. Its successors accept them too.
+    # None: they are signed for the run in which the key enrolls.
+    run_id: Digest | None = None
 
 
 class Invite(Statement, frozen=True):
@@ -48,6 +82,15 @@ class Invite(Statement, frozen=True):
     @property
     def invite_id(self) -> InviteId | None:
         return self.holder.invite_id if isinstance(self.holder, InviteHolder) else None
+
+    @property
+    def link(self) -> SignUpLink | None:
+        holder = self.holder
+        return holder.link.body if isinstance(holder, InviteHolder) and holder.link else None
+
+    @property
+    def issuing_run_id(self) -> Digest | None:
+        return self.holder.run_id if isinstance(self.holder, InviteHolder) else None
 
     @property
     def fixed_index(self) -> ParticipantIndex | None:
@@ -99,13 +142,33 @@ def format_invite_id(invite_id: InviteId) -> str:
     return INVITE_ID_PREFIX + invite_id.hex()
 
 
-def parse_invite_id(text: str, owner_key: PublicKey) -> InviteId:
-    digits = text.lower().removeprefix(INVITE_ID_PREFIX)
+def build_link_id(owner_key: PublicKey, random_bytes: bytes) -> InviteId:
+    return (random_bytes + hash_values("link-id", owner_key, random_bytes))[:_INVITE_ID_BYTES]
+
+
+def parse_invite_id(text: str, owner_key: PublicKey, *, is_link: bool = False) -> InviteId:
+    digits = text.strip().lower().removeprefix(LINK_ID_PREFIX if is_link else INVITE_ID_PREFIX)
+    build_id, kind = (build_link_id, "link") if is_link else (build_invite_id, "invite")
     if re.fullmatch(f"[0-9a-f]{{{2 * _INVITE_ID_BYTES}}}", digits):
         invite_id = bytes.fromhex(digits)
-        if invite_id == build_invite_id(owner_key, invite_id[:INVITE_ID_RANDOM_BYTES]):
+        if invite_id == build_id(owner_key, invite_id[:INVITE_ID_RANDOM_BYTES]):
             return invite_id
-    raise ConfigurationError(f"{text!r:.40} is mistyped, or is no invite id of this run's owner")
+    raise ConfigurationError(f"{text!r:.40} is mistyped, or is no {kind} id of this run's owner")
+
+
+def derive_invite_id(link: SignUpLink, owner_key: PublicKey, public_key: PublicKey) -> InviteId:
+    """It follows from `public_key`, so that no holder of a link can take another key's id."""
+    digest = hash_values("link-invite", link.link_id, public_key)
+    return build_invite_id(owner_key, digest[:INVITE_ID_RANDOM_BYTES])
+
+
+def build_link_invite(
+    link: Signed[SignUpLink], run_id: Digest, owner_key: PublicKey, public_key: PublicKey
+) -> Invite:
+    terms, invite_id = link.body, derive_invite_id(link.body, owner_key, public_key)
+    holder = InviteHolder(invite_id=invite_id, link=link, min_index=terms.min_index, run_id=run_id)
+    invite_key = terms.party.operator_key if terms.party else public_key
+    return Invite(holder, terms.is_host, terms.is_auditor, invite_key)
 
 
 def build_enrollment(
@@ -120,8 +183,25 @@ def build_enrollment(
     )
 
 
+def verify_invite(
+    run_id: Digest, signed: Signed[Invite], owner_key: PublicKey, public_key: PublicKey
+) -> Invite:
+    """Only the ledger can tell whether run `run_id` has inherited the invite's `issuing_run_id`."""
+    invite, holder, signer_key = signed.body, signed.body.holder, owner_key
+    if invite.issuing_run_id and invite.fixed_index is not None:
+        raise VerificationError(f"invite {invite.name} names both a run and an index")
+    run_id = invite.issuing_run_id or run_id
+    if isinstance(holder, InviteHolder) and holder.link:
+        link = verify_signature(run_id, holder.link, owner_key)
+        if invite != build_link_invite(holder.link, run_id, owner_key, public_key):
+            raise VerificationError(f"invite {invite.name} is not that of {link.name} for this key")
+        signer_key = link.party.link_key if link.party else owner_key
+    return verify_signature(run_id, signed, signer_key)
+
+
 def verify_enrollment(run: Run, enrollment: Enrollment) -> Invite:
-    invite = verify_signature(run.run_id, enrollment.invite, run.manifest.owner_key)
+    owner_key = run.manifest.owner_key
+    invite = verify_invite(run.run_id, enrollment.invite, owner_key, enrollment.public_key)
     redemption = Redemption(invite.holder, enrollment.public_key)
     for signature, public_key in (
         (enrollment.invite_key_signature, invite.invite_key),

@@ -17,6 +17,7 @@ from roundledger.protocol.identifiers import LogIndexField, ParticipantField, Ro
 from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.orders import Order
 from roundledger.protocol.probation import RequestTrial, StartProbation
+from roundledger.protocol.profiles import RecordProfile
 from roundledger.protocol.related_runs import VerdictReport
 from roundledger.protocol.signatures import Signed
 
@@ -245,6 +246,7 @@ Command = (
     | RequestFinalAudits
     | RecordReport
     | RecordClosing
+    | RecordProfile
     | PresumeFakes
     | RecordLevel
     | RequestTrial

@@ -6,9 +6,11 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.nodes import AddNode, ChangeReplicas, RemoveNode
 from roundledger.protocol.probation import InheritProbation
+from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
 from roundledger.protocol.takedowns import ChunkRanges, RemovedChunks, RoundReaders
@@ -27,7 +29,9 @@ class Reinstate(Record, frozen=True, tag="reinstate"):
 
 
 class InviteSelection(NamedRecord, frozen=True, kw_only=True):
+    # The id of a sign-up link selects its future keys here, and its present ones in `link_ids`.
     invite_ids: tuple[InviteId, ...] = ()
+    link_ids: tuple[InviteId, ...] = ()
     # From this index on, the ledger assigns them, so each must be enrolled.
     min_assigned_index: Unsigned = 0
     participant_indexes: tuple[ParticipantField, ...] = ()
@@ -215,6 +219,8 @@ Action = (
     | Probation
     | InheritProbation
     | ContinueInPlace
+    | SetProfileVisibility
+    | Inherit
     | AmendTraining
     | AddNode
     | RemoveNode

@@ -9,6 +9,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
@@ -33,12 +34,14 @@ from roundledger.protocol.orders import (
     Withdraw,
 )
 from roundledger.protocol.probation import InheritProbation
+from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.signatures import Signed
 from tests.oracle.frozen.amendments import build_training_amendment, check_training_change
 from tests.oracle.frozen.audits import hooks as audit_hooks
 from tests.oracle.frozen.audits.final_audits import discard_settled_audits
 from tests.oracle.frozen.audits.pardons import apply_pardon, check_pardon
 from tests.oracle.frozen.audits.probation import check_inherited_probation, inherit_probation
+from tests.oracle.frozen.inheritance import apply_inheritance, check_inheritance
 from tests.oracle.frozen.invites import (
     assign_index,
     check_enrollment,
@@ -46,6 +49,7 @@ from tests.oracle.frozen.invites import (
     list_selected_indexes,
 )
 from tests.oracle.frozen.nodes import apply_node_order, check_node_order
+from tests.oracle.frozen.profiles import check_visibility, set_visibility
 from tests.oracle.frozen.retirement import check_retirement
 from tests.oracle.frozen.state import LedgerState, Participant, RejectedCommandError
 from tests.oracle.frozen.takedowns import build_exclusion, check_exclusion, check_removal
@@ -123,6 +127,10 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         check_pardon(state, action.participant_indexes)
     if isinstance(action, RevokeInvites):
         check_selection(state, action.selection)
+    if isinstance(action, SetProfileVisibility):
+        check_visibility(state, action.visibility)
+    if isinstance(action, Inherit):
+        check_inheritance(state, action.inheritance)
     if isinstance(action, Retire):
         check_retirement(state)
     if isinstance(action, InheritProbation):
@@ -162,6 +170,10 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.participants[index].audits.probation_count = contribution_count
         case InheritProbation(probation):
             inherit_probation(state, probation)
+        case SetProfileVisibility(visibility):
+            set_visibility(state, visibility)
+        case Inherit(inheritance):
+            apply_inheritance(state, inheritance)
         case Pause():
             state.is_paused = True
         case Resume():

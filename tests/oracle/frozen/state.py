@@ -57,6 +57,7 @@ from tests.oracle.frozen.audits.state import (
     RoundAudits,
     create_audit_state,
 )
+from tests.oracle.frozen.registry import Registry
 from tests.oracle.frozen.related_runs.state import RelatedRuns, create_related_runs
 
 
@@ -336,6 +337,7 @@ class LedgerState(Struct):
     invite_indexes: dict[bytes, ParticipantIndex] = field(default_factory=dict)
     revoked_invites: dict[bytes, None] = field(default_factory=dict)
     next_participant_index: int = 0
+    registry: Registry = field(default_factory=Registry)
     # Enrolled with that role, and neither revoked nor convicted.
     active_hosts: set[ParticipantIndex] = field(default_factory=set)
     active_auditors: set[ParticipantIndex] = field(default_factory=set)

@@ -13,11 +13,13 @@ from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
 from roundledger.protocol.levels import RecordLevel
+from roundledger.protocol.profiles import RecordProfile
 from tests.oracle.frozen import disputes, participants, rounds, suspicions, variations
 from tests.oracle.frozen.audits.commands import apply_audit_command
 from tests.oracle.frozen.levels import record_level_report
 from tests.oracle.frozen.losses import record_late_loss
 from tests.oracle.frozen.presumptions import presume_fakes
+from tests.oracle.frozen.profiles import record_profile
 from tests.oracle.frozen.related_runs.commands import apply_related_command, convict_enrolled_keys
 from tests.oracle.frozen.retirement import check_not_retired
 from tests.oracle.frozen.revisions import activate_revision
@@ -60,6 +62,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             convict_enrolled_keys(state, [participants.enroll_participant(state, enrollment)])
         case entries.ApplyOrder(order):
             participants.apply_order(state, order)
+        case RecordProfile(change):
+            record_profile(state, change.body)
         case entries.ActivateRevision():
             activate_revision(state, command)
         case entries.RecordReport() | entries.RecordClosing():

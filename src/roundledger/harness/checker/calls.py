@@ -7,6 +7,7 @@ from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.mirror import MirrorChecker
 from roundledger.harness.checker.order_effects import OrderEffectChecker
+from roundledger.harness.checker.profiles import ProfileChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.rebuilds import RebuildChecker
 from roundledger.harness.checker.restarts import RestartChecker
@@ -56,6 +57,7 @@ class CallChecker:
         self._mirror = MirrorChecker(timeline)
         self._uploads = UploadChecker(timeline, summary.faults)
         self._orders = OrderEffectChecker(timeline)
+        self._profiles = ProfileChecker(timeline)
         self._rebuilds = RebuildChecker(timeline)
         self._sessions = SessionChecker()
         self._faults = summary.faults
@@ -119,6 +121,7 @@ class CallChecker:
                 raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the order is not in force")
         else:
             self._reads.check_reply(request, reply, position.log_index)
+            self._profiles.check_reply(request, reply, position.log_index)
         # A scenario drops replies of participants only.
         if call.participant_index is None and None not in self._cheaters:
             self._sessions.check_reply(call, request, position.log_index)

@@ -5,6 +5,7 @@ The load test runs it over a recorded ledger, and the simulator at each entry as
 
 from collections.abc import Iterable, Iterator, Set
 
+from roundledger.harness.checker.admissions import AdmissionRules
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.orders import apply_order
@@ -48,7 +49,8 @@ class LedgerInterpreter:
         self._rollbacks = RollbackRules(timeline, truth)
         self._related = RelatedRunRules(timeline, log)
         self._probations = ProbationRules(timeline, log)
-        self._final_round = self._next_participant_index = 0
+        self._admissions = AdmissionRules(timeline.run)
+        self._final_round = 0
         self._terms = timeline.states[0].terms
         self._log_index = self._time_ms = self._deadline_ms = 0
 
@@ -149,7 +151,7 @@ class LedgerInterpreter:
     def _enroll_key(self, enrollment: Enrollment) -> None:
         timeline, invite, terms = self._timeline, enrollment.invite.body, self._terms
         if (index := invite.fixed_index) is None and isinstance(invite.holder, InviteHolder):
-            index = ParticipantIndex(max(invite.holder.min_index, self._next_participant_index))
+            index = ParticipantIndex(max(invite.holder.min_index, self._admissions.next_index))
             while index in terms.revocations:
                 index = ParticipantIndex(index + 1)
         is_revoked = index in terms.revocations or invite.invite_id in terms.revoked_invites
@@ -157,7 +159,9 @@ class LedgerInterpreter:
         if index is None or is_revoked or is_redeemed:
             self._report_stale_entry(Check.OWNER_ORDER, f"invite {invite.name} is not valid")
             return
-        self._next_participant_index = max(self._next_participant_index, index + 1)
+        for objection in self._admissions.find_objections(enrollment, terms, self._final_round):
+            self._report_stale_entry(Check.OWNER_ORDER, f"invite {invite.name}: {objection}")
+        self._admissions.record_enrollment(enrollment, index)
         key, log_index = enrollment.public_key, self._log_index
         timeline.members[index] = Member(log_index, key, invite.is_host, invite.is_auditor)
         timeline.invite_keys[index] = invite.invite_key
@@ -196,7 +200,7 @@ class LedgerInterpreter:
         if terms is None:
             self._report_stale_entry(Check.OWNER_ORDER, f"order {order.sequence_number} is void")
             return
-        self._terms = terms
+        self._terms = self._admissions.apply_order(terms, order.action, last_opened_round)
         match order.action:
             case Probation(index, contribution_count) if index in timeline.members:
                 timeline.probations[index].append((log_index, contribution_count))

@@ -18,9 +18,11 @@ from roundledger.protocol.amendments import (
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import AuditPolicy, Manifest
 from roundledger.protocol.nodes import AddNode, ChangeReplicas, RemoveNode
 from roundledger.protocol.probation import InheritedProbation, InheritProbation
+from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.takedowns import (
@@ -155,6 +157,8 @@ def apply_order(
             return terms  # Their effects end with later entries, so the timeline holds them.
         case orders.ConfirmReferee() | orders.ContinueInPlace():
             return terms
+        case Inherit() | SetProfileVisibility():
+            return terms  # See `admissions` and `profiles`.
         case orders.RevokeInvites() | orders.ReinstateInvites() as action:
             return _change_invites(terms, action, last_opened_round, invite_indexes)
         case orders.AddReferee(index):

@@ -19,8 +19,8 @@ class RelatedRunRules:
         self._log = log
         # By `verdict_id`: whether it had a false pass.
         self._logged: dict[tuple[bytes, int, int], bool] = {}
-        # By participant index: those that wait for its enrollment.
-        self._pending: defaultdict[int, list[KeyVerdict]] = defaultdict(list)
+        # By invite id, or else by participant index: those that wait for its enrollment.
+        self._pending: defaultdict[bytes | int, list[KeyVerdict]] = defaultdict(list)
 
     def apply_command(self, command: entries.Command, log_index: int) -> None:
         """Call for a command that took effect."""
@@ -39,12 +39,10 @@ class RelatedRunRules:
     def judge_convictions(self, decision: Decision, log_index: int) -> set[int]:
         """Return whom the pending verdicts convict now, and report any other decision."""
         timeline, required = self._timeline, set()
-        indexes = self._pending.keys() & timeline.members.keys()
-        for index in () if timeline.states[-1].terms.is_retired else indexes:
-            for verdict in self._pending.pop(index):
-                id_index = timeline.invite_indexes.get(verdict.invite_id or b"")
-                has_same_id = id_index == index or not verdict.invite_id
-                if verdict.invite_key != timeline.invite_keys[index] or not has_same_id:
+        for holder in [] if timeline.states[-1].terms.is_retired else list(self._pending):
+            index = holder if isinstance(holder, int) else timeline.invite_indexes.get(holder, -1)
+            for verdict in self._pending.pop(holder) if index in timeline.members else ():
+                if verdict.invite_key != timeline.invite_keys[index]:
                     continue
                 if not timeline.is_convicted(index, log_index):
                     required.add(index)
@@ -83,7 +81,8 @@ class RelatedRunRules:
             if verdict.run_id != run.run_id and (held is None or verdict.has_false_pass > held):
                 self._logged[verdict.verdict_id] = verdict.has_false_pass
                 if is_successor or not verdict.is_pardoned:
-                    self._pending[verdict.conviction.participant_index].append(verdict)
+                    holder = verdict.invite_id or verdict.conviction.participant_index
+                    self._pending[holder].append(verdict)
 
 
 def check_parent_status(timeline: Timeline, finalization: Finalization, log_index: int) -> None:

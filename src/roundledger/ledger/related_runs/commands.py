@@ -17,7 +17,11 @@ from roundledger.ledger.related_runs.ancestors import (
     update_ancestors,
 )
 from roundledger.ledger.related_runs.state import Ancestor, ImportedVerdict
-from roundledger.ledger.related_runs.verdicts import select_new_verdicts
+from roundledger.ledger.related_runs.verdicts import (
+    find_verdict_index,
+    list_key_verdicts,
+    select_new_verdicts,
+)
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.certificates import AncestorStatus
@@ -176,37 +180,34 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
         is_pending = is_probation or not has_ended
         imported = ImportedVerdict(verdict, state.log_index, is_pending, is_probation)
         related.verdicts.setdefault(verdict.conviction.participant_index, []).append(imported)
-    convict_enrolled_keys(state, [item.conviction.participant_index for item in effect.verdicts])
+    convict_enrolled_keys(state, [find_verdict_index(state, item) for item in effect.verdicts])
     if statuses != list_ancestor_statuses(state):
         state.certificate_link = state.link
 
 
 def convict_enrolled_keys(state: LedgerState, indexes: Sequence[ParticipantIndex]) -> None:
     """Apply the pending verdicts on `indexes`. Call also after an enrollment."""
-    verdicts: list[KeyVerdict] = []
-    probations: list[KeyVerdict] = []
+    verdicts: list[tuple[ParticipantIndex, KeyVerdict]] = []
+    probations: list[tuple[ParticipantIndex, KeyVerdict]] = []
     for index in filter(state.participants.__contains__, indexes):
-        invite = state.participants[index].invite_id, state.participants[index].audits.invite_key
-        for item in state.related.verdicts.get(index, ()):
-            is_same_key = (item.verdict.invite_id, item.verdict.invite_key) == invite
-            if item.is_pending and is_same_key and not state.is_retired:
+        for item in list_key_verdicts(state, index):
+            if item.is_pending and not state.is_retired:
                 if not item.is_probation:
-                    verdicts.append(item.verdict)
+                    verdicts.append((index, item.verdict))
                 elif index not in state.audits.probations:
-                    probations.append(item.verdict)
+                    probations.append((index, item.verdict))
             item.is_pending = False
     convictions = {
         index: Conviction(index, state.log_index, Offence.RELATED_RUN, item.conviction.slot, None)
-        for item in (*probations, *verdicts)
-        if (index := item.conviction.participant_index) not in state.convictions
+        for index, item in (*probations, *verdicts)
+        if index not in state.convictions
     }
     if convictions:
         apply_convictions(state, list(convictions.values()))
-    banned_indexes = {item.conviction.participant_index for item in verdicts}
+    banned_indexes = {index for index, _ in verdicts}
     for index in convictions:
         if index not in banned_indexes:
             grant_probation(state, index)
-    for verdict in verdicts:
+    for index, verdict in verdicts:
         if verdict.has_false_pass:
-            conviction = verdict.conviction
-            record_disproved_pass(state, conviction.participant_index, conviction.slot)
+            record_disproved_pass(state, index, verdict.conviction.slot)

@@ -36,7 +36,7 @@ def mark_node_copies(directory: RunDirectory) -> bool:
     nodes = list(map(directory.get_node_directory, directory.read_urls().urls))
     if not all(node.config_path.exists() for node in nodes):
         return False
-    names = directory.read_run().manifest.list_replica_names()
+    names = directory.list_replica_names()
     replicas = map(directory.get_node_directory, names)
     # An absolute path can be that of another run on this machine.
     paths = [node.path / node.read_config().data_directory for node in replicas]

@@ -35,12 +35,14 @@ from roundledger.owner.takedown.planner import build_exclusion
 from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.inheritance import Credit, Inheritance
 from roundledger.protocol.manifest import Manifest, ManifestExtensions, Run
 from roundledger.protocol.orders import Action, Pause
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import merge_exclusions
+from roundledger.server.replica.admission.credit import build_inheritance
 from roundledger.server.replica.state.summaries import summarize_participant
 from roundledger.storage.closing_files import (
     ANCESTOR_CLOSING_FORMAT,
@@ -74,15 +76,18 @@ class Restoration:
         settings = apply_deployment(settings, directory, [i.body.action for i in state.orders])
         first_port = settings.cluster.first_port - PORT_OFFSET
         with suppress(ConfigurationError):  # The nodes may have moved to other ports.
-            config = directory.get_node_directory(NodeRole.REPLICA.format_name(0)).read_config()
+            config = directory.get_node_directory(directory.list_replica_names()[0]).read_config()
             first_port = urlsplit(f"//{config.addresses.listen}").port or first_port
         last_round = state.manifest.policy.last_round
+        has_changed = state.nodes.added or state.nodes.removed_names
         return replace(
             settings,
             cluster=replace(
                 settings.cluster,
                 first_port=first_port,
-                aggregator_count=state.manifest.aggregator_count,
+                aggregator_count=settings.cluster.aggregator_count
+                if has_changed
+                else state.manifest.aggregator_count,
             ),
             rounds=replace(
                 settings.rounds, last_round=last_round and max(1, last_round - round_number)
@@ -103,6 +108,7 @@ class Restoration:
             parent = replace_fields(
                 start,
                 participants=self._list_participants(),
+                inheritance=self._build_inheritance(),
                 actions=self._list_actions(recipe, dataset, has_unknown_exclusions),
             )
             unsigned = UnsignedRun(
@@ -156,12 +162,23 @@ class Restoration:
             (history.enrollments[item.enroll_index], summarize_participant(state, index))
             for index, item in state.participants.items()
         )
-        # An advisory that the surviving ledger lacks proves a conviction that it lacks too.
-        convicted_indexes = {
-            item.executor_index for item in history.advisories if item not in state.advisories
-        }
+        convicted_indexes = self._list_lost_convictions()
         participants = select_participants(self.owner, enrolled, state.orders)
         return [i for i in participants if i.invite.participant_index not in convicted_indexes]
+
+    def _list_lost_convictions(self) -> set[int]:
+        """An advisory that the surviving ledger lacks proves a conviction that it lacks too."""
+        known = self.history.state.advisories
+        return {item.executor_index for item in self.history.advisories if item not in known}
+
+    def _build_inheritance(self) -> Inheritance:
+        inheritance = build_inheritance(self.history.state)
+        convicted_indexes = self._list_lost_convictions()
+        keys = (
+            replace(key, credit=Credit()) if key.participant_index in convicted_indexes else key
+            for key in inheritance.keys
+        )
+        return replace(inheritance, keys=tuple(keys))
 
     def _check_exclusions(self) -> bool:
         """Return whether the owner has accepted that the chunks of an exclusion are unknown."""

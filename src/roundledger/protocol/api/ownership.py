@@ -62,7 +62,8 @@ class ClaimRequest(Message, frozen=True):
 
 
 class ClaimReply(Reply, frozen=True):
-    invite: Signed[Invite]
+    # None: no ancestor has enrolled the claimant's invite, which is therefore valid in this run.
+    invite: Signed[Invite] | None
 
 
 CLAIM_INVITE = Endpoint(

@@ -1,6 +1,7 @@
 """The convictions that a run reports to its related runs. Each keeps the id of its origin."""
 
 from collections.abc import Iterable
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -8,7 +9,21 @@ from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.related_runs import KeyVerdict
 from tests.oracle.frozen.audits.pardons import includes_false_pass, list_pardons
+from tests.oracle.frozen.related_runs.state import ImportedVerdict
 from tests.oracle.frozen.state import LedgerState
+
+
+def find_verdict_index(state: LedgerState, verdict: KeyVerdict) -> ParticipantIndex:
+    """An invite whose enrollment a restore has lost is valid again, and gets another index."""
+    return state.invite_indexes.get(verdict.invite_id or b"", verdict.conviction.participant_index)
+
+
+def list_key_verdicts(state: LedgerState, index: ParticipantIndex) -> list[ImportedVerdict]:
+    """Return the imported verdicts that name the participant's invite id, or else its index."""
+    participant, verdicts = state.participants[index], state.related.verdicts
+    candidates = chain(*verdicts.values()) if participant.invite_id else verdicts.get(index, [])
+    invite = participant.invite_id, participant.audits.invite_key
+    return [i for i in candidates if (i.verdict.invite_id, i.verdict.invite_key) == invite]
 
 
 def _has_inherited_pardon(state: LedgerState, index: ParticipantIndex, log_index: int) -> bool:
@@ -26,7 +41,7 @@ def _has_own_false_pass(state: LedgerState, conviction: Conviction) -> bool:
     if conviction.offence is Offence.FALSE_PASS:
         return True
     index = conviction.participant_index
-    imported = {item.verdict.conviction.slot for item in state.related.verdicts.get(index, ())}
+    imported = {item.verdict.conviction.slot for item in list_key_verdicts(state, index)}
     return includes_false_pass(state, conviction) and any(
         item.conviction_index == conviction.log_index and item.slot not in imported
         for item in state.audits.disproved_passes[index]
@@ -55,8 +70,8 @@ def list_verdicts(state: LedgerState) -> tuple[KeyVerdict, ...]:
         replace(item.verdict, is_on_probation=state.audits.is_on_probation(index), is_pardoned=True)
         if _has_inherited_pardon(state, index, item.log_index)
         else item.verdict
-        for index, items in state.related.verdicts.items()
-        for item in items
+        for item in chain(*state.related.verdicts.values())
+        for index in [find_verdict_index(state, item.verdict)]
     )
     return *_iterate_own_verdicts(state), *imported
 

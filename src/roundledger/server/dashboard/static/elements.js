@@ -47,6 +47,8 @@ export const createParticipantLink = (index) => createLink(`participants/${index
 export const createNote = (...content) => createElement("span", { class: "muted" }, content);
 export const createProse = (text) => createElement("div", { class: "prose" }, text);
 export const createInlineList = (...items) => createElement("span", { class: "inline" }, items);
+/** A volunteer's text. Its direction and its stacked accents stay within the element. */
+export const createUserText = (text) => (text ? createElement("bdi", {}, text) : NO_VALUE);
 export const createCode = (text) => (text ? createElement("code", {}, text) : NO_VALUE);
 
 export function createBadge(state, className = state) {

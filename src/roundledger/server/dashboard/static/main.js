@@ -5,7 +5,8 @@ import { renderDisputes, renderEvidence } from "./dispute_pages.js";
 import { createBadge, createElement, formatCount } from "./elements.js";
 import { createNodeSection, createWarningSection } from "./health_sections.js";
 import { renderOverview } from "./overview_page.js";
-import { renderParticipant, renderParticipants, renderRankings } from "./participant_pages.js";
+import { renderParticipant, renderParticipants } from "./participant_pages.js";
+import { renderRankings, renderTeams } from "./ranking_pages.js";
 import { renderRound, renderRounds } from "./round_pages.js";
 import { restoreView, saveScrollTop, saveView, updateChildren, updateMain } from "./updates.js";
 
@@ -18,6 +19,7 @@ const RENDERERS = new Map([
   ["rounds", [renderRounds, renderRound]],
   ["participants", [renderParticipants, renderParticipant]],
   ["rankings", [renderRankings]],
+  ["teams", [renderTeams]],
   ["disputes", [renderDisputes, renderEvidence]],
 ]);
 const TITLES = new Map([
@@ -25,6 +27,7 @@ const TITLES = new Map([
   ["rounds", ["Rounds", "Round #"]],
   ["participants", ["Participants", "Participant #"]],
   ["rankings", ["Rankings"]],
+  ["teams", ["Teams"]],
   ["disputes", ["Disputes", "Evidence #"]],
 ]);
 

@@ -18,6 +18,7 @@ import {
   createRoundLink,
   createSection,
   createTable,
+  createUserText,
   formatCount,
   formatDuration,
 } from "./elements.js";
@@ -77,25 +78,12 @@ export async function renderParticipants({ read, offset }) {
   return [createSection("Participants", { aside }, table)];
 }
 
-export async function renderRankings({ read, offset }) {
-  const page = await read("rankings", { offset, max_count: PAGE_SIZE });
-  checkOffset(offset, page.total_count, "ranked participants");
-  const table = createTable(page.rankings, "No work is final yet.", {
-    Participant: (item) => createParticipantLink(item.participant_index),
-    Rank: (item) => formatCount(item.rank),
-    "Trained steps": (item) => formatCount(item.executed_step_count),
-    "Audited steps": (item) => formatCount(item.audited_step_count),
-  });
-  const note = createNote("By the local steps of final rounds. Convicted keys are not listed.");
-  const aside = createPager("rankings", offset, page.total_count);
-  return [createSection("Rankings", { aside }, table, note)];
-}
-
 export async function renderParticipant({ read, status, lastRound, number }) {
   const path = `participants/${number}`;
   const pageEnd = Math.max(1, lastRound ?? getLastOpenedRound(status));
-  const [participant, page, { advisories, convictions, rollbacks }] = await Promise.all([
+  const [participant, profile, page, { advisories, convictions, rollbacks }] = await Promise.all([
     read(path),
+    read(`profiles/${number}`),
     read(`${path}/slots`, { last_round: pageEnd, skips_idle_rounds: 1 }),
     fetchIncidents(read),
   ]);
@@ -118,6 +106,7 @@ export async function renderParticipant({ read, status, lastRound, number }) {
     "join also counts passes that add no assurance: late, duplicate and best-effort ones, ",
     "and those of abandoned work.",
   );
+  const inheritedCount = profile.inherited_credit.round_count;
   const offences = convictions.filter((item) => item.participant_index === number);
   return [
     createElement("h1", {}, `Participant ${number}`, createStateBadge(participant)),
@@ -125,10 +114,13 @@ export async function renderParticipant({ read, status, lastRound, number }) {
       "Summary",
       {},
       createDetails({
+        Name: profile.is_hidden ? createNote("hidden by the owner") : createUserText(profile.name),
+        Team: createUserText(profile.team),
         Roles: formatRoles(participant),
         "Last seen": formatLastSeen(participant),
         "Latest round of its work": page.active_round ? createRoundLink(page.active_round) : NO_VALUE,
         "Credited rounds": formatCount(participant.credited_round_count),
+        ...(inheritedCount > 0 && { "Credited in earlier runs": formatCount(inheritedCount) }),
         Conviction: offences.length > 0 ? createInlineList(offences.map(createOffenceLink)) : NO_VALUE,
         ...describeStruckWork(offences, rollbacks),
         "Enrolled at log index": formatCount(participant.enroll_index),

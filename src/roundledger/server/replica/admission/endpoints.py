@@ -1,10 +1,12 @@
-"""Binds the replica's endpoints for enrollment, inheritance and rankings."""
+"""Binds the replica's endpoints for enrollment, profiles, inheritance and rankings."""
 
-from roundledger.protocol.api.participation import ENROLL
 from roundledger.protocol.rpc import Service
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.admission.profiles import ProfileService
+from roundledger.server.replica.admission.rankings import RankingService
+from roundledger.server.replica.admission.sign_up import SignUpService
+from roundledger.server.replica.admission.succession import SuccessionService
 from roundledger.server.replica.api.ownership import OwnershipService
-from roundledger.server.replica.api.progress import RankingService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.state.applier import Applier
 
@@ -12,6 +14,8 @@ from roundledger.server.replica.state.applier import Applier
 def bind_admission_endpoints(
     service: Service, context: NodeContext, applier: Applier, writes: WriteService
 ) -> None:
-    service.bind(ENROLL, writes.enroll)
+    SignUpService(context.run, applier, writes).bind_endpoints(service)
+    ProfileService(applier, writes).bind_endpoints(service)
+    SuccessionService(context, applier, writes).bind_endpoints(service)
     RankingService(applier).bind_endpoints(service)
-    OwnershipService(context, applier).bind_endpoints(service)
+    OwnershipService(applier).bind_endpoints(service)

@@ -1,0 +1,42 @@
+"""What a successor's first orders take over from its ancestors, besides the participants."""
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import NamedRecord, Record, Unsigned
+from roundledger.protocol.enrollment import InviteId, SignUpLink
+from roundledger.protocol.identifiers import ParticipantField
+from roundledger.protocol.profiles import Profile
+
+
+class Credit(Record, frozen=True):
+    """A key's final work."""
+
+    round_count: Unsigned = 0
+    executed_step_count: Unsigned = 0
+    audited_step_count: Unsigned = 0
+
+
+class AncestorKey(Record, frozen=True):
+    """A key that an ancestor has enrolled, whether or not the successor admits it."""
+
+    participant_index: ParticipantField
+    invite_id: InviteId | None
+    link_id: InviteId | None = None
+    credit: Credit = Credit()
+    profile: Profile = Profile()
+    is_profile_hidden: bool = False
+
+
+class Inheritance(NamedRecord, frozen=True, kw_only=True):
+    keys: tuple[AncestorKey, ...] = ()
+    # Those that `keys` name.
+    links: tuple[SignUpLink, ...] = ()
+    # Of unredeemed invites and of links.
+    revoked_ids: tuple[InviteId, ...] = ()
+    # The runs whose other invites and links are valid from this order on.
+    run_ids: tuple[Digest, ...] = ()
+
+
+class Inherit(Record, frozen=True, tag="inherit"):
+    """One part of the inheritance. Links precede their keys, and the last part has the run ids."""
+
+    inheritance: Inheritance

@@ -1,0 +1,177 @@
+"""The replicas' queues of applications, on the simulated loop."""
+
+import asyncio
+from contextlib import suppress
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client.applications import send_application
+from roundledger.owner.sign_up import approve_keys, fetch_queue
+from roundledger.protocol.api import admission
+from roundledger.protocol.api.participation import ENROLL, SUBMIT_ORDER, EnrollRequest, OrderRequest
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.orders import InviteSelection, Order, RevokeInvites
+from roundledger.protocol.profiles import Profile
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import caller_address
+from roundledger.server.replica.admission import queue, sign_up
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import SimulatedLoop, wait_until
+from tests.support.links import build_application, build_link_token, build_party_enrollment
+from tests.support.runs import build_test_run, derive_key
+
+KEYED_RUN = build_test_run(PolicyV2())
+RUN, OWNER_KEY = KEYED_RUN.run, KEYED_RUN.owner_key
+REPLICA_NAMES = RUN.manifest.list_replica_names()
+TOKEN = build_link_token(KEYED_RUN, 1, is_party=False, is_host=True, expiry_seconds=1000)
+
+
+def run_scenario(scenario):
+    """The wall clock is the loop's time."""
+    cluster = SimulatedCluster(loop := SimulatedLoop(0), KEYED_RUN)
+
+    async def run_all():
+        cluster.start_nodes()
+        await wait_until_ready(cluster)
+        async with asyncio.timeout(200):
+            await scenario(cluster, cluster.create_session("client"))
+
+    with patch("time.time", loop.get_true_time):
+        loop.run(run_all())
+
+
+async def wait_until_ready(cluster):
+    def has_rejoined(name):
+        return cluster.is_ready(name) and cluster.nodes[name].log.has_rejoined
+
+    await wait_until(lambda: all(map(has_rejoined, REPLICA_NAMES)), interval_ms=20)
+
+
+def create_application(number, token=TOKEN, name=""):
+    return build_application(RUN, token, derive_key("applicant", number), Profile(name=name))
+
+
+async def list_names(session):
+    return [key.form.profile.name for key in (await fetch_queue(session, RUN, OWNER_KEY)).keys]
+
+
+async def apply_from(cluster, address, application):
+    caller_address.set(address)
+    request = admission.ApplyRequest(application)
+    return await cluster.nodes["replica-0"].service.dispatch(admission.APPLY, request)
+
+
+def test_application_survives_the_loss_of_two_replicas_and_returns_after_that_of_all():
+    async def check_queue(cluster, session):
+        await send_application(session, application := create_application(0, name="Ada"))
+        for names, expected in (REPLICA_NAMES[:2], ["Ada"]), (REPLICA_NAMES[2:], []):
+            for name in names:
+                cluster.kill_process(name)
+                cluster.start_node(name)
+            await wait_until_ready(cluster)
+            assert await list_names(session) == expected
+        assert (await send_application(session, application)).enroll_index is None
+        cluster.kill_process("replica-1")
+        waiting = await fetch_queue(session, RUN, OWNER_KEY)
+        assert list(waiting.failures) == ["replica-1"]
+        assert list((await approve_keys(session, RUN, OWNER_KEY, waiting.keys)).values()) == [0]
+        assert (await send_application(session, application)).enroll_index
+        assert await list_names(session) == []
+
+    run_scenario(check_queue)
+
+
+def test_flood_enters_no_ledger_and_leaves_room_for_another_address(monkeypatch):
+    monkeypatch.setattr(queue, "MAX_APPLICATION_COUNT", 40)
+    monkeypatch.setattr(sign_up, "VERIFICATIONS_PER_SECOND", 20)
+
+    async def check_flood(cluster, session):
+        commands = []
+        cluster.nodes["replica-0"].applier.entry_listeners.append(commands.append)
+        for second, expected_count in (0, 10), (1, 20), (2, 20):
+            await asyncio.sleep(1 - cluster.loop.time() % 1 + 0.01)
+            for number in range(30 * second, 30 * second + 30):
+                with suppress(UnavailableError):
+                    await apply_from(cluster, "flood", create_application(number))
+            assert len(await list_names(session)) == expected_count
+        await apply_from(cluster, "honest", create_application(999, name="Ada"))
+        assert (await list_names(session))[-1] == "Ada"
+        assert not [item for item in commands if "Enroll" in repr(item)]
+        await asyncio.sleep(queue.MAX_ABSENCE_MS / 1000)
+        await apply_from(cluster, "honest", create_application(999, name="Ada"))
+        await apply_from(cluster, "flood", create_application(1000, name="late"))
+        assert await list_names(session) == ["Ada", "late"]
+
+    monkeypatch.setattr(queue, "MAX_ABSENCE_MS", 15_000)
+    run_scenario(check_flood)
+
+
+def test_nobody_else_can_change_an_application_or_read_the_queue():
+    async def check_refusals(cluster, session):
+        await send_application(session, application := create_application(0, name="Ada"))
+        form = replace(application.form.body, profile=Profile(name="Eve"))
+        party_token = build_link_token(KEYED_RUN, 2, is_party=True)
+        forged_link = replace(TOKEN.link, body=replace(TOKEN.link.body, quota=99))
+        for invalid in (
+            replace(application, form=replace(application.form, body=form)),
+            replace(application, redemption_signature=bytes(64)),
+            create_application(1, name="a\x1b[2J"),
+            create_application(1, party_token),
+            create_application(1, replace(TOKEN, link=forged_link)),
+            create_application(1, build_link_token(KEYED_RUN, 3, is_party=False, run_id=bytes(32))),
+        ):
+            with pytest.raises(InvalidRequestError):
+                await send_application(session, invalid)
+        assert await list_names(session) == ["Ada"]
+        proof = derive_key("stranger").sign(RUN.run_id, admission.OwnerProof())
+        for endpoint in admission.LIST_APPLICATIONS, admission.GET_INHERITANCE:
+            with pytest.raises(InvalidRequestError, match="owner-proof signature"):
+                await session.call_replica(endpoint, endpoint.request_type(proof))
+
+    run_scenario(check_refusals)
+
+
+def test_expiry_refuses_only_keys_that_are_new():
+    public, party = (
+        build_link_token(KEYED_RUN, number, is_party=bool(number), expiry_seconds=10)
+        for number in range(2)
+    )
+
+    async def check_expiry(cluster, session):
+        async def enroll_key(number):
+            enrollment = build_party_enrollment(RUN, party, derive_key("party", number))
+            return (await session.call_replica(ENROLL, EnrollRequest(enrollment))).participant_index
+
+        await send_application(session, waiting := create_application(0, public))
+        assert await enroll_key(0) == 0
+        await asyncio.sleep(10)
+        assert await enroll_key(0) == 0
+        await send_application(session, waiting)
+        for request in enroll_key(1), send_application(session, create_application(1, public)):
+            with pytest.raises(InvalidRequestError, match="expired at 1970-01-01 00:00 UTC"):
+                await request
+        keys = (await fetch_queue(session, RUN, OWNER_KEY)).keys
+        assert list((await approve_keys(session, RUN, OWNER_KEY, keys)).values()) == [1]
+
+    run_scenario(check_expiry)
+
+
+def test_bulk_approval_takes_the_oldest_keys_and_closing_empties_the_queue(monkeypatch):
+    monkeypatch.setattr(sign_up, "QUEUE_PAGE_COUNT", 2)
+
+    async def check_quota(cluster, session):
+        for number in range(5):
+            await send_application(session, create_application(number, name=str(number)))
+            await asyncio.sleep(1)
+        keys = (await fetch_queue(session, RUN, OWNER_KEY)).keys
+        results = await approve_keys(session, RUN, OWNER_KEY, keys)
+        assert [isinstance(item, int) for item in results.values()] == [True] * 2 + [False] * 3
+        assert await list_names(session) == ["2", "3", "4"]
+        action = RevokeInvites(InviteSelection(invite_ids=(TOKEN.link.body.link_id,)))
+        order = OWNER_KEY.sign(RUN.run_id, Order(1, action))
+        await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+        assert await list_names(session) == []
+
+    run_scenario(check_quota)
