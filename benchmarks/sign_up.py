@@ -159,9 +159,12 @@ async def measure_run(path: Path, options) -> dict[str, object]:
             keys = (await fetch_queue(session, owner.run, owner.key)).keys
             result["queue"] = {"keys": len(keys), "seconds": time.monotonic() - start}
             start = time.monotonic()
-            approved = await approve_keys(session, owner.run, owner.key, keys)
+            approval = asyncio.create_task(approve_keys(session, owner.run, owner.key, keys))
+            phase_task = asyncio.create_task(measure_phase(local_run, options.hosts, seconds))
+            approved = await approval
             count = sum(isinstance(item, int) for item in approved.values())
             result["approval"] = {"keys": count, "seconds": time.monotonic() - start}
+            result["from_approval_on"] = await phase_task
     return result
 
 

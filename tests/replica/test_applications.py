@@ -85,7 +85,8 @@ def test_application_survives_the_loss_of_two_replicas_and_returns_after_that_of
 
 def test_flood_enters_no_ledger_and_leaves_room_for_another_address(monkeypatch):
     monkeypatch.setattr(queue, "MAX_APPLICATION_COUNT", 40)
-    monkeypatch.setattr(sign_up, "VERIFICATIONS_PER_SECOND", 20)
+    monkeypatch.setattr(sign_up, "APPLICATIONS_PER_SECOND", 20)
+    monkeypatch.setattr(sign_up, "EXCESS_DELAY_MS", 0)
 
     async def check_flood(cluster, session):
         commands = []
@@ -175,3 +176,17 @@ def test_bulk_approval_takes_the_oldest_keys_and_closing_empties_the_queue(monke
         assert await list_names(session) == []
 
     run_scenario(check_quota)
+
+
+def test_replayed_application_gets_a_bounded_number_of_replies():
+    async def check_rate(cluster, session):
+        application, reply_count = create_application(0), 0
+        with suppress(TimeoutError):
+            async with asyncio.timeout(5):
+                while reply_count < 1000:
+                    with suppress(UnavailableError):
+                        await apply_from(cluster, "flood", application)
+                    reply_count += 1
+        assert reply_count == sign_up.APPLICATIONS_PER_SECOND // 2
+
+    run_scenario(check_rate)

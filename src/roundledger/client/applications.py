@@ -14,7 +14,7 @@ from roundledger.protocol.replies import InvalidRequestError, RequestError, Unav
 from roundledger.protocol.signatures import Signed
 
 # It covers the delay with which a replica answers an address that sends too many.
-APPLY_TIMEOUT_MS = 25_000
+APPLY_TIMEOUT_MS = 12_000
 
 
 async def send_application(session: Session, application: Application) -> ApplyReply:

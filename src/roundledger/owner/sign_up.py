@@ -32,7 +32,7 @@ from roundledger.protocol.replies import (
 from roundledger.protocol.signatures import SigningKey
 
 PAGE_TIMEOUT_MS = 10_000
-MAX_CONCURRENT_APPROVALS = 64
+MAX_CONCURRENT_APPROVALS = 256
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """Answers the holders of sign-up links, and shows the owner their applications."""
 
+import asyncio
 import time
 from datetime import UTC, datetime
 
@@ -14,7 +15,7 @@ from roundledger.protocol.applications import Application, verify_application
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.enrollment import SignUpLink
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service, caller_address
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.key_limits import KeyLimiter
@@ -22,8 +23,10 @@ from roundledger.server.replica.admission.queue import ApplicationQueue
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.state.applier import Applier
 
-# Of new applications, at three signatures each. One address gets half of them.
-VERIFICATIONS_PER_SECOND = 200
+# With renewals and refusals. A new one costs three signatures. One address gets half of them.
+APPLICATIONS_PER_SECOND = 400
+# A sender that exceeds its share would otherwise repeat its request at once.
+EXCESS_DELAY_MS = 8_000
 # Each renewal is a new connection, so that applicants hold none of the participants' connections.
 RENEWALS_PER_SECOND = 100
 MIN_RENEWAL_DELAY_MS = 2_000
@@ -46,7 +49,7 @@ class SignUpService:
         self._writes = writes
         self._queue = ApplicationQueue(self._is_settled)
         self._limiter = KeyLimiter(lambda: self._state.position)
-        self._verifications = FairShare(VERIFICATIONS_PER_SECOND)
+        self._rate_share = FairShare(APPLICATIONS_PER_SECOND)
         self._current_second = 0
 
     def bind_endpoints(self, service: Service) -> None:
@@ -66,14 +69,10 @@ class SignUpService:
         return await self._writes.enroll(request)
 
     async def apply(self, request: admission.ApplyRequest) -> admission.ApplyReply:
+        await self._limit_rate()
         await self._writes.log_inherited_orders()
         await self._applier.prepare_read(Read())
-        try:
-            return self._judge_application(request.application)
-        except RequestError as error:
-            error.position = self._state.position
-            await self._limiter.delay_reply(None)
-            raise
+        return self._judge_application(request.application)
 
     async def list_applications(self, request: admission.QueueRead) -> admission.QueueReply:
         verify_signature(self._run.run_id, request.proof, self._run.manifest.owner_key)
@@ -109,18 +108,18 @@ class SignUpService:
             if invite_id not in queue:
                 _check_expiry(form.link.body)
             queue.check_capacity(invite_id, address)
-            self._charge_verification(address)
             verify_application(self._run, application)
             queue.add_application(invite_id, form.link.body.link_id, encoded_application, address)
         delay_ms = max(MIN_RENEWAL_DELAY_MS, 1000 * len(queue) // RENEWALS_PER_SECOND)
         return admission.ApplyReply(state.position, None, min(delay_ms, MAX_RENEWAL_DELAY_MS))
 
-    def _charge_verification(self, address: str) -> None:
+    async def _limit_rate(self) -> None:
         if (second := get_monotonic_ms() // 1000) != self._current_second:
             self._current_second = second
-            self._verifications.release_all()
-        if not self._verifications.try_acquire(address):
-            raise UnavailableError("too many applications are arriving", retry_after_ms=1000)
+            self._rate_share.release_all()
+        if not self._rate_share.try_acquire(caller_address.get()):
+            await asyncio.sleep(EXCESS_DELAY_MS / 1000)
+            raise UnavailableError("too many applications are arriving")
 
     def _is_settled(self, invite_id: bytes, link_id: bytes) -> bool:
         redeemed, revoked = self._state.invite_indexes, self._state.revoked_invites
