@@ -111,7 +111,7 @@ def test_settings_file(owner, tmp_path, name, settings_type, data):
 
 
 @FUZZ_SETTINGS
-@given(mutate_bytes(invitation._extract_payload(VECTORS["invite"]["token"])))
+@given(mutate_bytes(invitation.decode_token(VECTORS["invite"]["token"])[1]))
 def test_invite_with_a_valid_checksum(payload):
     token = "rl1_" + base64.b32encode(payload + invitation._compute_checksum(payload)).decode()
     expected = invitation.parse_invitation(VECTORS["invite"]["token"]).invite
