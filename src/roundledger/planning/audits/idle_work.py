@@ -56,6 +56,8 @@ MAX_DUPLICATE_COUNT = 3
 OVERDUE_ANSWER_DELAY = 0.7
 # A slower host has too little slack for the step of a spare that delays its next slot.
 MAX_SPARE_DUTY = 0.75
+# A key gets the spare of an upper slot if its idle time of this many rounds suffices.
+MAX_SPARE_ROUND_COUNT = 2.5
 # The contributions tried for one auditor, and the auditors tried for one contribution.
 MAX_TRIAL_COUNT = 8
 
@@ -267,12 +269,24 @@ class IdleWork:
         key_limit = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
         is_idle = is_available & (table.participants["start"] == table.participants["stop"])
         idle = self._ranking[is_idle[self._ranking]]
-        max_duties = self._devices.max_factor * self._devices.lower_duties[idle]
-        idle = idle[(counts[idle] < max(1, key_limit)) & (max_duties <= MAX_SPARE_DUTY)]
+        devices = self._devices
+        slot_duties = (devices.lower_duties * devices.slot_factors)[idle]
+        idle = idle[(counts[idle] < max(1, key_limit)) & (slot_duties <= MAX_SPARE_DUTY)]
         if not state.rounds[state.last_opened_round].has_roster:
             idle = self._list_without_slot(idle, state.last_opened_round)
-        auditors, choices = idle[counts[idle].argsort(kind="stable")].tolist(), list[_Choice]()
-        with closing(self._spares.take_rows()) as rows:
+        idle = idle[counts[idle].argsort(kind="stable")]
+        idle_shares = 1 - (devices.slot_loads * devices.duties)[idle]
+        upper_duties = devices.max_factor * devices.lower_duties[idle]
+        is_slow = (upper_duties > MAX_SPARE_ROUND_COUNT * idle_shares) & (devices.max_factor > 1)
+        # The lower slots go to the keys that could take no others.
+        choices = self._take_spares(idle[is_slow].tolist(), 1, max_count)
+        return choices + self._take_spares(
+            idle[~is_slow].tolist(), devices.max_factor, max_count - len(choices)
+        )
+
+    def _take_spares(self, auditors: list[int], max_factor: int, max_count: int) -> list[_Choice]:
+        choices, counts = list[_Choice](), self._spare_counts
+        with closing(self._spares.take_rows(max_factor)) as rows:
             while auditors and len(choices) < max_count and (row := next(rows, None)) is not None:
                 if choice := self._take_auditor(row, KindCode.SPARE, auditors):
                     counts[choice.auditor] += 1

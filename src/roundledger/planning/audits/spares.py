@@ -48,12 +48,14 @@ class SpareQueue:
     def clear_rows(self) -> None:
         self._parts.clear()
 
-    def take_rows(self) -> Generator[int]:
+    def take_rows(self, max_work_factor: int) -> Generator[int]:
         """Yield filled slots by priority. The generator removes those yielded when it closes."""
         table, (ids, priorities) = self._table, self._join_parts()
-        order, used_count = np.argsort(-priorities, kind="stable"), 0
+        is_too_long = table.contributions["work_factor"][ids - table.first_id] > max_work_factor
+        order, used_count = np.lexsort((-priorities, is_too_long)), 0
+        eligible_count = len(order) - np.count_nonzero(is_too_long)
         try:
-            while used_count < len(order):
+            while used_count < eligible_count:
                 row, used_count = ids.item(order[used_count]) - table.first_id, used_count + 1
                 if table.columns["location"][row] == Location.SLOT:
                     yield row
