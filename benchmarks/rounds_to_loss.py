@@ -14,6 +14,7 @@ from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import ScheduleSettings
+from roundledger.protocol.amendments import Amendments, TrainingAmendment, TrainingChange
 from roundledger.protocol.recipe import SPREAD_NORM_CAP, CodecName, CodecSpec, OptimizerSpec
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import Execution
@@ -34,6 +35,11 @@ LLAMA_SETTINGS = {
 }
 
 
+def parse_setting(text: str) -> tuple[str, int]:
+    name, _, value = text.partition("=")
+    return name, int(value)
+
+
 def parse_codec(text: str) -> CodecSpec:
     name, _, entry_count = text.partition(":")
     return CodecSpec(CodecName(name), int(entry_count or 0), value_bits=int(bool(entry_count)))
@@ -47,6 +53,10 @@ class Case(NamedTuple):
     optimizer: OptimizerSpec
     peak_rate: float
     norm_cap: int | None
+    # Those of the program, and the share of the hosts that execute this multiple of the steps.
+    settings: tuple[tuple[str, int], ...]
+    upper_share: float
+    upper_step_factor: int
 
 
 @cache
@@ -59,7 +69,7 @@ def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
         dataset, settings = WholeDataset(load_default_text()), {}
     recipe = build_recipe(
         case.program_name,
-        settings,
+        settings | dict(case.settings),
         dataset.spec,
         case.seed,
         update_codec=case.update_codec,
@@ -68,7 +78,10 @@ def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
         norm_cap=case.norm_cap or (SPREAD_NORM_CAP if case.update_codec.name.is_spread else None),
     )
     recipe = replace(recipe, schedules=(ScheduleSettings(case.peak_rate).build_schedule(),))
-    return SequentialRun(recipe, dataset), dataset
+    run = SequentialRun(recipe, dataset)
+    change = TrainingChange(upper_step_factor=case.upper_step_factor)
+    run.amendments = Amendments(training=(TrainingAmendment(change=change, first_round=1),))
+    return run, dataset
 
 
 def execute_slots(
@@ -76,7 +89,11 @@ def execute_slots(
 ) -> list[Execution]:
     run, _ = load_run(case)
     run.round_count, run.weights = round_count, weights
-    executions = map(run.execute_slot, host_indexes)
+    # A key reports its speed during its first round.
+    upper_share = case.upper_share * bool(round_count)
+    executions = (
+        run.execute_slot(i, i * upper_share % 1 < upper_share - 1e-9) for i in host_indexes
+    )
     return [Execution(execution.stripe_payloads, (), b"", ()) for execution in executions]
 
 
@@ -90,6 +107,11 @@ def main() -> None:
     parser.add_argument("--error-feedback", action="store_true", help="for the delta")
     parser.add_argument("--norm-cap", type=int, help="None: the default for the update codec")
     parser.add_argument("--hosts", type=int, default=600, help="contributions per round")
+    parser.add_argument("--upper-share", type=float, default=0, help="of hosts at the upper level")
+    parser.add_argument("--upper-step-factor", type=int, default=4, help="their multiple of steps")
+    parser.add_argument(
+        "--setting", type=parse_setting, action="append", default=[], help="NAME=VALUE, repeatable"
+    )
     parser.add_argument("--loss", type=float, default=1.9, help="stop at this held-out loss")
     parser.add_argument("--rounds", type=int, default=300, help="or after this many rounds")
     parser.add_argument("--interval", type=int, default=2, help="rounds between evaluations")
@@ -99,8 +121,19 @@ def main() -> None:
 
     optimizer = OptimizerSpec(options.rate_shift, options.error_feedback)
     codecs, worker_count = (options.update, options.delta), options.workers
+    work = (
+        tuple(options.setting),
+        options.upper_share,
+        options.upper_step_factor * bool(options.upper_share),
+    )
     case = Case(
-        options.program, options.seed, *codecs, optimizer, options.peak_rate, options.norm_cap
+        options.program,
+        options.seed,
+        *codecs,
+        optimizer,
+        options.peak_rate,
+        options.norm_cap,
+        *work,
     )
     os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
     run, dataset = load_run(case)
