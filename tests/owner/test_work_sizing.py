@@ -5,10 +5,17 @@ import pytest
 
 from roundledger.client.machine_report import DeviceSpeed, MachineReport
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings
+from roundledger.owner.settings import (
+    AuditSettings,
+    CodecSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.owner.work_sizing import WorkSizer, describe_size
 from roundledger.protocol.errors import ConfigurationError
-from tests.support.commands import run_command, run_failing
+from roundledger.protocol.recipe import CodecName
+from tests.support.commands import run_command, run_failing, run_json
 
 
 def build_report(step_seconds, **fields):
@@ -25,9 +32,23 @@ def build_report(step_seconds, **fields):
     return MachineReport(**defaults | fields)
 
 
-def create_sizer(step_times, audit_rate=1, **fields):
+BALANCED_RUN_FILE = """
+[training]
+update_codec = { name = "balanced", entries_per_chunk = 57, value_bits = 1 }
+[rounds]
+round_seconds = 100
+"""
+
+
+def spread_step_times(ratio, count=40):
+    return [2 / ratio ** (index / (count - 1)) for index in range(count)]
+
+
+def create_sizer(step_times, audit_rate=1, update_codec=None, **fields):
     settings = RunSettings(
-        rounds=RoundSettings(round_seconds=100), audits=AuditSettings(audit_rate=audit_rate)
+        training=TrainingSettings(update_codec=update_codec),
+        rounds=RoundSettings(round_seconds=100),
+        audits=AuditSettings(audit_rate=audit_rate),
     )
     reports = {f"machine-{i}": build_report(item, **fields) for i, item in enumerate(step_times)}
     return WorkSizer(settings, reports)
@@ -82,3 +103,33 @@ def test_init_signs_the_chosen_steps(tmp_path):
     assert "local_steps = 13 admits 3 of 3 machines" in run_command(*command).stderr
     manifest = RunDirectory(tmp_path / "run").read_run().manifest
     assert manifest.recipe.program.settings["local_steps"] == 13
+
+
+@pytest.mark.parametrize(
+    ("ratio", "factor", "min_gain"), [(1, 1, 1), (2, 1, 1), (10, 4, 1.5), (30, 4, 2.5)]
+)
+def test_two_levels_are_chosen_where_they_train_more(ratio, factor, min_gain):
+    step_times = spread_step_times(ratio)
+    single = create_sizer(step_times).choose_size(1)
+    size = create_sizer(
+        step_times, update_codec=CodecSettings(CodecName.BALANCED, 57, 1)
+    ).choose_size(1)
+    assert (single.upper_step_factor, size.upper_step_factor) == (1, factor)
+    assert size.useful_share >= min_gain * single.useful_share and not size.excluded_names
+    assert 0.1 <= size.repeat_rate <= single.repeat_rate
+
+
+def test_few_fast_machines_get_no_upper_level():
+    """They would have to run more than their capped share of its audits."""
+    sizer = create_sizer([0.1] * 3 + [2] * 7, update_codec=CodecSettings(CodecName.BALANCED, 57, 1))
+    assert sizer.choose_size().upper_step_factor == 1
+
+
+def test_plan_s_model_keeps_the_chosen_upper_level_open(tmp_path):
+    (tmp_path / "run.toml").write_text(BALANCED_RUN_FILE)
+    for index, step_seconds in enumerate(spread_step_times(30)):
+        (tmp_path / f"{index}.json").write_bytes(msgspec.json.encode(build_report(step_seconds)))
+    report = run_json("plan", tmp_path, "--machine-report", tmp_path, "--admitted-share", 1)
+    assert report["upper_step_factor"] == 4 and report["pace"] == 1
+    assert report["useful_share"] == pytest.approx(report["work_size"]["useful_share"], rel=0.1)
+    assert {item["upper_step_factor"] for item in report["work_sizes"]} == {1, 4}

@@ -38,7 +38,7 @@ def plan_run(
     compute_seconds: Annotated[
         list[float] | None,
         typer.Option(
-            help="The time that a host takes for one contribution. Repeat it for equally large "
+            help="The time that a host takes for local_steps. Repeat it for equally large "
             "classes of hosts. Default: five classes, from 19% to 68% of a round."
         ),
     ] = None,
@@ -89,10 +89,10 @@ def plan_run(
     from roundledger.owner.forecast.deltas import recommend_delta
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
-    from roundledger.owner.forecast.pace import Links, list_pace_limits
+    from roundledger.owner.forecast.pace import Links, compute_max_duty, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
-    from roundledger.owner.work_sizing import WorkSizer, describe_size, read_reports
+    from roundledger.owner.work_sizing import WorkSizer, apply_size, describe_size, read_reports
     from roundledger.protocol.amendments import LOCAL_STEPS
 
     links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
@@ -117,9 +117,11 @@ def plan_run(
             dict.fromkeys([sizer.choose_size(admitted_share), *sizer.compare_sizes()])
         )
         local_steps, compute_seconds = work_sizes[0].local_steps, _list_classes(work_sizes[0])
+        settings = apply_size(settings, work_sizes[0])
     if local_steps:
         values = recipe.program.settings | {LOCAL_STEPS: local_steps}
         recipe = replace(recipe, program=replace(recipe.program, settings=values))
+    step_factor = settings.training.build_step_factor(recipe) or 1
     if auditors is None:
         auditors = max(MIN_DEFAULT_AUDITORS, hosts // DEFAULT_HOSTS_PER_AUDITOR) * bool(
             audits_per_round
@@ -129,14 +131,16 @@ def plan_run(
     duties = tuple(seconds / settings.rounds.round_seconds for seconds in compute_seconds or ())
     hosts, duties, slow_count = _omit_slow_hosts(hosts, duties)
     workload = Workload(
-        hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
+        *(hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share),
+        upper_step_factor=step_factor,
+        max_upper_duty=compute_max_duty(settings, recipe, links),
     )
     cluster, is_large = settings.cluster, recipe.parameter_count > MAX_PARAMETERS_PER_PROCESS
     if is_large and not (cluster.machines or cluster.aggregator_count):
         settings = capacity.assume_machines(settings, recipe, workload, links, size)
-    resources = forecast_resources(settings, workload, recipe)
-    disks = forecast_disks(settings, hosts, recipe)
     audits = forecast_audits(settings.build_policy(), workload)
+    resources = forecast_resources(settings, workload, recipe, audits.work_factor)
+    disks = forecast_disks(settings, hosts, recipe)
     servers = capacity.forecast_capacity(settings, recipe, workload, links, size)
     server_count = max(servers.server_count, len(settings.cluster.machines))
     costs = [
@@ -147,7 +151,8 @@ def plan_run(
     limits += capacity.list_server_limits(settings, servers, size)
     if limits := sorted(limits, key=lambda limit: limit.pace):
         audits = replace(audits, pace=limits[0].pace, pace_limit=limits[0].reason)
-    useful_share = audits.pace * workload.contribution_count / workload.estimate_capacity()
+    work = audits.pace * audits.work_factor * workload.contribution_count
+    useful_share = work / workload.estimate_capacity()
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     delta, delta_lines = None, []
     if recipe.delta_codec.name.is_sparse:
@@ -184,6 +189,7 @@ def plan_run(
         *([f"  {slow_count:,} further hosts are too slow for a round."] if slow_count else []),
         *_describe_pace(audits.pace, limits),
         *_format_rows({"useful share": f"{useful_share:.0%} of their compute becomes training"}),
+        *_format_rows(_describe_levels(step_factor, audits.work_factor)),
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
         f"{resources.parameter_count:,} parameters:",
@@ -251,11 +257,20 @@ def _describe_pace(pace: float, limits: list[PaceLimit]) -> list[str]:
     return [line for row in rows for line in _format_rows(row)]
 
 
+def _describe_levels(step_factor: int, work_factor: float) -> dict[str, str]:
+    if step_factor == 1:
+        return {}
+    upper_share = (work_factor - 1) / (step_factor - 1)
+    text = f"{upper_share:.0%} of the contributions have {step_factor} times the steps"
+    return {"upper level": text + "; too few auditors are fast enough" * (not upper_share)}
+
+
 def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str, str]:
     lag_rounds, timed_count = forecast.finality_lag_rounds, forecast.timed_fakes_finalized
     return {
         "finality lag": f"{lag_rounds:.1f} round lengths ({lag_rounds * round_seconds:,.0f} s)",
         "rollback depth": f"{forecast.rollback_depth_rounds:.1f} rounds per conviction",
+        "repeats": f"{forecast.repeat_rate:.0%} of the passes get a second auditor",
         "one-time fake": f"if inconspicuous, escapes {forecast.escape_rate:.0%} of the time, or "
         f"{forecast.timed_escape_rate:.0%} if well timed",
         "timed cheater": "is not caught"

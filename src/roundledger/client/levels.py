@@ -19,13 +19,10 @@ from roundledger.protocol.api.levels import (
 )
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.levels import LevelReport, encode_capacity
+from roundledger.protocol.levels import DROP_SHARE, RISE_SHARE, LevelReport, encode_capacity
 from roundledger.protocol.replies import RequestError, UnavailableError
 
-# A key rises if an upper slot takes at most the first share of the time that its transfers and the
-# deadline's margin leave, and drops above the second.
-RISE_SHARE, DROP_SHARE = 0.8, 0.92
-# That time is the median of this many slots.
+# The time of its downloads is the median of this many slots.
 TIMED_SLOT_COUNT = 3
 MAX_START_DELAY_ROUND_FRACTION = 0.25
 # An upper slot that is not delivered this share of a round before its deadline counts as missed.

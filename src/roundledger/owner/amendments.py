@@ -9,6 +9,7 @@ from roundledger.client.session import Session
 from roundledger.owner.orders import fetch_orders
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.successor_draft import apply_signed_terms
+from roundledger.owner.work_levels import check_upper_level
 from roundledger.protocol.amendments import LOCAL_STEPS, TrainingChange
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
@@ -27,12 +28,15 @@ Amendment = AmendAuditPolicy | AmendSchedule | AmendTiming | AmendTraining
 def build_amendments(settings: RunSettings) -> dict[str, Amendment]:
     """Return the action of each `amend` command that reads the run file."""
     policy = settings.build_policy()
-    local_steps = settings.training.program_settings.get(LOCAL_STEPS, 0)
+    change = TrainingChange(
+        local_steps=settings.training.program_settings.get(LOCAL_STEPS, 0),
+        upper_step_factor=settings.training.upper_step_factor,
+    )
     return {
         "audit-policy": AmendAuditPolicy(policy.audit),
         "schedule": AmendSchedule(settings.training.schedule.build_schedule()),
         "timing": AmendTiming(*(getattr(policy, name) for name in AmendTiming.__struct_fields__)),
-        "training": AmendTraining(TrainingChange(local_steps=local_steps)),
+        "training": AmendTraining(change),
     }
 
 
@@ -41,7 +45,10 @@ def _get_values(settings: RunSettings, command: str) -> Mapping[str, object]:
         times_ms = asdict(build_amendments(settings)[command]).items()
         return {f"{name.removesuffix('_ms')}_seconds": value / 1000 for name, value in times_ms}
     if command == "training":
-        return {LOCAL_STEPS: settings.training.program_settings.get(LOCAL_STEPS)}
+        return {
+            LOCAL_STEPS: settings.training.program_settings.get(LOCAL_STEPS),
+            "upper_step_factor": settings.training.upper_step_factor,
+        }
     return asdict(settings.audits if command == "audit-policy" else settings.training.schedule)
 
 
@@ -78,6 +85,8 @@ def check_training_change(run: Run, action: AmendTraining) -> list[str]:
     settings = {**recipe.program.settings, LOCAL_STEPS: local_steps}
     program = load_program(replace(recipe, program=replace(recipe.program, settings=settings)))
     program.select_data_ranges(1, 0)
+    if action.change.upper_step_factor > 1:
+        check_upper_level(program.recipe, action.change.upper_step_factor)
     default_cap = program.get_default_norm_cap(settings)
     if recipe.update_codec.name.is_spread or default_cap <= recipe.norm_cap:
         return []

@@ -11,6 +11,9 @@ from roundledger.protocol.signatures import NamedStatement, Signed
 # The unit of `LevelReport.audit_capacity`: one audit of an upper slot per round.
 CAPACITY_PER_AUDIT = 1000
 MAX_CAPACITY = 10**6 * CAPACITY_PER_AUDIT
+# A key rises if an upper slot takes at most the first share of the time that its transfers and the
+# deadline's margin leave, and drops above the second.
+RISE_SHARE, DROP_SHARE = 0.8, 0.92
 
 
 def encode_capacity(audit_count: float) -> int:

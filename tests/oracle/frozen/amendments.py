@@ -20,13 +20,14 @@ def check_training_change(state: LedgerState, action: AmendTraining) -> None:
     if not state.rules.amends_training:
         raise RejectedCommandError("the training can be amended only under revision 2")
     program = state.manifest.recipe.program
-    if action.change.is_upper or action.change.upper_step_factor:
-        raise RejectedCommandError("an order cannot set a level")
+    if action.change.is_upper:
+        raise RejectedCommandError("an order cannot set is_upper")
     if action.change == TrainingChange():
         raise RejectedCommandError("the order changes nothing")
     if action.change.dataset:
         check_added_dataset(state, action.change.dataset)
-    if action.change.local_steps and LOCAL_STEPS not in program.settings:
+    changes_steps = action.change.local_steps or action.change.upper_step_factor > 1
+    if changes_steps and LOCAL_STEPS not in program.settings:
         raise RejectedCommandError(f"program {program.name!r} has no setting {LOCAL_STEPS!r}")
     count = sum(isinstance(item.body.action, AmendTraining) for item in state.orders)
     if count >= MAX_TRAINING_AMENDMENTS:

@@ -15,6 +15,7 @@ from roundledger.owner.forecast.model import (
     TracedContribution,
     TracedRound,
 )
+from roundledger.planning.audits.repeats import compute_max_repeat_ppm
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Coverage, Policy
@@ -22,6 +23,12 @@ from roundledger.protocol.manifest import MILLION, Coverage, Policy
 # In history bounds: the rounds before the steady state, which are not measured.
 WARM_UP_FACTOR = 2
 MAX_HISTORY_BOUND = 128
+# A fully audited fleet whose queues stay short is steady after the first number of rounds, and is
+# measured for the second.
+SHORT_WARM_UP_COUNT, SHORT_ROUND_COUNT = 4, 8
+# In round lengths: the latest first audit after a commit, and the growth of the mean from the first
+# half of those rounds to the second.
+MAX_SHORT_DELAY, MAX_SHORT_DELAY_GROWTH = 1.25, 0.05
 # Enough for a standard error of half a percentage point in the escape rates.
 DEFAULT_CONTRIBUTION_COUNT = 40_000
 MAX_DEFAULT_ROUND_COUNT = 100
@@ -54,6 +61,8 @@ class AuditForecast(Struct, frozen=True):
     pace_limit: str | None
     # The mean cost of a contribution, in lower slots.
     work_factor: float = 1
+    # The mean share of the passes that a second auditor must repeat.
+    repeat_rate: float = 0
 
 
 def forecast_audits(
@@ -73,14 +82,19 @@ def forecast_audits(
         audits_per_round=slowdown * workload.audits_per_round,
         auditing_share=min(1, slowdown * workload.auditing_share),
     )
+    max_repeat_ppm = compute_max_repeat_ppm(policy.audit, policy.round_ms, workload.host_count)
     policy, workload = _scale_down(policy, workload, scale)
-    warm_up_count = WARM_UP_FACTOR * policy.history_bound
-    if round_count is None:
+    model, warm_up_count = (
+        LedgerModel(policy, workload, seed),
+        WARM_UP_FACTOR * policy.history_bound,
+    )
+    if round_count is None and policy.audit.sample_ppm == MILLION and _has_short_queues(model):
+        warm_up_count, round_count = SHORT_WARM_UP_COUNT, SHORT_ROUND_COUNT
+    elif round_count is None:
         sufficient_count = DEFAULT_CONTRIBUTION_COUNT // workload.host_count
         sufficient_count *= policy.audit.sample_ppm < MILLION  # Nothing escapes a full audit.
         round_count = max(warm_up_count, min(sufficient_count, MAX_DEFAULT_ROUND_COUNT))
     last_round = warm_up_count + round_count
-    model = LedgerModel(policy, workload, seed)
     trace = model.trace_rounds(last_round)
     before, *rounds = trace[warm_up_count - 1 : last_round]
 
@@ -102,6 +116,7 @@ def forecast_audits(
     measured_rounds = range(warm_up_count + 1, last_round + 1)
     pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms) / slowdown
     limits = model.pace_limits.most_common(1) if pace < MIN_FULL_PACE else []
+    repeat_ppm = fmean(round_.repeat_ppm for round_ in rounds)
     return AuditForecast(
         pace=pace,
         pace_limit=limits[0][0] if limits else None,
@@ -112,9 +127,28 @@ def forecast_audits(
         timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
         persistent_fakes_finalized=_estimate_persistent_count(trace, measured_rounds),
         ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
+        repeat_rate=max(policy.audit.repeat_ppm, min(max_repeat_ppm, repeat_ppm)) / MILLION,
         work_factor=sum(round_.work for round_ in rounds) / len(contributions)
         if workload.upper_step_factor > 1
         else 1,
+    )
+
+
+def _has_short_queues(model: LedgerModel) -> bool:
+    round_count, round_ms = SHORT_WARM_UP_COUNT + SHORT_ROUND_COUNT, model.state.policy.round_ms
+    rounds = model.trace_rounds(round_count)[:round_count]
+    is_on_schedule = rounds[-1].commit_ms - rounds[0].commit_ms <= (round_count - 1) * round_ms
+    delays_ms = [
+        item.audit_ms - round_.commit_ms
+        for round_ in rounds[SHORT_WARM_UP_COUNT:]
+        for item in round_.contributions.values()
+    ]
+    middle = len(delays_ms) // 2
+    growth_ms = fmean(delays_ms[middle:]) - fmean(delays_ms[:middle])
+    return (
+        is_on_schedule
+        and max(delays_ms) <= MAX_SHORT_DELAY * round_ms
+        and growth_ms <= MAX_SHORT_DELAY_GROWTH * round_ms
     )
 
 

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from statistics import fmean
 
-from roundledger.client.levels import RISE_SHARE
 from roundledger.client.priorities import DEADLINE_MARGIN_ROUND_FRACTION
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.levels import RISE_SHARE
 
 MAX_PARTICIPANT_COUNT = 100_000
 # A larger fleet is modelled by a part of this size, with its share of auditors and screens.

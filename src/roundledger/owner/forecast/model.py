@@ -16,12 +16,13 @@ from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.entries import Command
+from roundledger.protocol.entries import ActivateRevision, Command
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
 from roundledger.protocol.manifest import Policy, Rederivation
+from roundledger.protocol.rules import LATEST_REVISION
 from roundledger.protocol.signatures import Signed
 
 
@@ -44,6 +45,7 @@ class TracedRound:
     final_ms: int = 0
     # In lower slots.
     work: int = 0
+    repeat_ppm: int = 0
     # The size of the whole ledger at `final_ms`.
     ledger_bytes: int = 0
     # For each of its passes: how many committed rounds a conviction would have abandoned.
@@ -60,6 +62,8 @@ class LedgerModel(FleetSimulation):
         self._rounds: dict[int, TracedRound] = {}
         # By host index: its covered index when it submitted its latest contribution.
         self._covered_indexes: dict[int, int] = {}
+        if self.state.rules.is_revisable:
+            self.apply_command(ActivateRevision(LATEST_REVISION))
 
     def trace_rounds(self, round_count: int) -> list[TracedRound]:
         """Run until `round_count` rounds are final, and return every round that has opened."""
@@ -78,7 +82,7 @@ class LedgerModel(FleetSimulation):
         return outcome
 
     def start_slots(self, round_: Round) -> None:
-        self._rounds[round_.round_number] = TracedRound()
+        self._rounds[round_.round_number] = TracedRound(repeat_ppm=round_.audits.policy.repeat_ppm)
         super().start_slots(round_)
 
     def build_header(self, round_: Round, host_index: ParticipantIndex) -> SignedHeader:

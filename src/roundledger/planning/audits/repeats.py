@@ -5,7 +5,7 @@ import numpy as np
 from roundledger.ledger.audits.pool import can_raise_repeat_rate
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import Floats, Integers
-from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.manifest import MILLION, AuditPolicy
 
 # The rate is a multiple of this, so that noise in the measurements rarely needs an entry.
 RATE_STEP_PPM = 50_000
@@ -31,9 +31,23 @@ def select_repeat_ppm(
         return 0
     key_hashes = np.bitwise_xor.reduce(state.table.participants["invite_key"][auditors], axis=1)
     operators = np.unique(key_hashes, return_inverse=True)[1]
-    max_extra_count = MAX_EXTRA_AUDITS_PER_SECOND / 2 * state.policy.round_ms / 1000
+    max_ppm = compute_max_repeat_ppm(policy, state.policy.round_ms, host_count)
+    rates_ppm = range(max_ppm, policy.repeat_ppm, -RATE_STEP_PPM)
+    return find_sustained_ppm(rates_ppm, capacities, operators, host_count, max_share)
+
+
+def compute_max_repeat_ppm(policy: AuditPolicy, round_ms: int, host_count: int) -> int:
+    """Return the highest raised rate that the replicas allow."""
+    max_extra_count = MAX_EXTRA_AUDITS_PER_SECOND / 2 * round_ms / 1000
     max_ppm = min(MILLION, policy.repeat_ppm + int(MILLION * max_extra_count / host_count))
-    for repeat_ppm in range(max_ppm - max_ppm % RATE_STEP_PPM, policy.repeat_ppm, -RATE_STEP_PPM):
+    return max_ppm - max_ppm % RATE_STEP_PPM
+
+
+def find_sustained_ppm(
+    rates_ppm: range, capacities: Floats, operators: Integers, host_count: int, max_share: float
+) -> int:
+    """Return the first of `rates_ppm` that the auditors sustain, or 0."""
+    for repeat_ppm in rates_ppm:
         audit_count = host_count * (1 + repeat_ppm / MILLION)
         counts = np.minimum(max_share * audit_count, MAX_UTILIZATION * capacities)
         counts = np.minimum(MAX_OPERATOR_SHARE * audit_count, np.bincount(operators, counts))
