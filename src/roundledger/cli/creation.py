@@ -143,6 +143,7 @@ def initialize_run(
         given = {key: value for key, value in options.items() if value is not None}
         sized = _size_work(_apply_overrides(defaults, given), machine_reports, admitted_share)
         options["training.program_settings"] = sized.training.program_settings
+        options["training.upper_step_factor"] = sized.training.upper_step_factor
     overrides = {key: value for key, value in options.items() if value is not None}
     run_directory = RunDirectory(directory)
     run_directory.check_unused()
@@ -171,12 +172,11 @@ def initialize_run(
 def _size_work(
     settings: RunSettings, paths: list[Path] | None, admitted_share: float | None
 ) -> RunSettings:
-    from roundledger.owner.successor_draft import set_local_steps
-    from roundledger.owner.work_sizing import WorkSizer, describe_size, read_reports
+    from roundledger.owner.work_sizing import WorkSizer, apply_size, describe_size, read_reports
 
     size = WorkSizer(settings, read_reports(paths or ())).choose_size(admitted_share)
     print_notes(describe_size(size))
-    return set_local_steps(settings, size.local_steps)
+    return apply_size(settings, size)
 
 
 def _resolve_source(name: str | None) -> str | None:

@@ -15,6 +15,7 @@ from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.manifest import Run, compute_run_id, verify_manifest
 from roundledger.protocol.probation import RequestTrial
 from roundledger.protocol.profiles import RecordProfile
@@ -50,6 +51,8 @@ def iterate_signed_statements(
             yield change, change.body.participant_index
         case RequestTrial(trial):
             yield trial.header, trial.header.body.executor_index
+        case RecordLevel(report):
+            yield report, report.body.participant_index
         case entries.RecordVariation(header):
             yield header, header.body.executor_index
         case entries.RecordEquivocation(proof) | entries.SuspectEquivocation(proof):

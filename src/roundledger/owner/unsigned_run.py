@@ -69,7 +69,11 @@ class UnsignedRun:
         self._settings = replace(settings, nodes=declare_second_copy(settings.nodes, recipe))
         self._predecessor = predecessor
         witnesses = parse_witness_policy(settings.witnesses).witnesses
-        self._extensions = replace(extensions, witnesses=tuple(map(str, witnesses)))
+        self._extensions = replace(
+            extensions,
+            upper_step_factor=settings.training.build_step_factor(recipe),
+            witnesses=tuple(map(str, witnesses)),
+        )
         self._owner_seed = predecessor.get_seed() if predecessor else generate_seed()
         self._owner_key = SigningKey(self._owner_seed)
         self._replica_seeds = [generate_seed() for _ in range(settings.cluster.count_replicas())]

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Set
 from roundledger.harness.checker.admissions import AdmissionRules
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.inputs import Decision, GroundTruth
+from roundledger.harness.checker.levels import LevelRules
 from roundledger.harness.checker.orders import apply_order
 from roundledger.harness.checker.probations import ProbationRules
 from roundledger.harness.checker.related_runs import RelatedRunRules
@@ -48,6 +49,7 @@ class LedgerInterpreter:
         self._verdicts = VerdictRules(timeline, truth, self._audits, log)
         self._rollbacks = RollbackRules(timeline, truth)
         self._related = RelatedRunRules(timeline, log)
+        self._levels = LevelRules(timeline, log)
         self._probations = ProbationRules(timeline, log)
         self._admissions = AdmissionRules(timeline.run)
         self._final_round = 0
@@ -70,6 +72,7 @@ class LedgerInterpreter:
                 self._apply_command(command)
                 self._audits.apply_command(command, decision, log_index, self._time_ms)
                 self._related.apply_command(command, log_index)
+                self._levels.apply_command(command, decision, log_index)
             if imports_verdicts:
                 self._convict_offenders(self._related.judge_convictions(decision, log_index))
             if not decision.is_rejected:

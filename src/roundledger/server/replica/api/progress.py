@@ -16,7 +16,7 @@ def summarize_training(state: LedgerState) -> TrainingProgress:
     step_tokens, tokens_per_second = count_step_tokens(recipe), None
     if step_tokens and final and commits and commits[-1].committed_ms > final.committed_ms:
         local_step_count = sum(
-            item.contribution_count
+            state.rounds[item.round_number].count_work()
             * get_local_steps(recipe, state.training_amendments, item.round_number)
             for item in commits
         )
