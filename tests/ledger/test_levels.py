@@ -38,7 +38,8 @@ class ComparedFleet(FleetSimulation):
         expected = frozen_transition.apply_entry(
             self._frozen, encode(entries.Entry(self.time_ms, command))
         )
-        assert vars(outcome := super().apply_command(command)) == vars(expected)
+        outcome = super().apply_command(command)
+        assert vars(outcome) == vars(expected)
         assert describe_state(self.state) == describe_frozen_state(self._frozen)
         return outcome
 

@@ -40,7 +40,7 @@ def test_a_departed_host_leaves_no_window_unread():
 
 
 def test_two_levels_repeat_no_window_within_a_pass():
-    """Hosts 0 and 2 have the upper level in turn. Four rounds take 8 + 3 * 32 of the 120 windows."""
+    """Hosts 0 and 2 are upper in turn. Four rounds take 8 + 3 * 32 of the 120 windows."""
     pytest.importorskip("torch")
     settings = {"training_tokens": DIMENSIONS.training_tokens, "slot_count": 4}
     program = load_program(build_recipe("llama", settings))
