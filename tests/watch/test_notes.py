@@ -66,3 +66,19 @@ def test_log_keeps_each_round_once_and_replaces_only_a_torn_end():
     with pytest.raises(ForkError, match="round 4"):
         log.append_records([CosignedRound(4, bytes(32), 1), CosignedRound(6, DIGEST, 1)])
     assert disk.copy_image() == {name: data}
+
+
+def test_log_rewrites_a_record_that_is_torn_in_the_middle_of_one_write():
+    disk, items = MemoryDisk(), [CosignedRound(number, DIGEST, number) for number in (1, 2, 3)]
+    log = CosignatureLog(disk, RUN_ID)
+    log.append_records(items)
+    ((name, data),) = disk.copy_image().items()
+    torn = data[: RECORD_BYTES + 9] + bytes(RECORD_BYTES - 9) + data[-RECORD_BYTES:]
+    disk.restore_image({name: torn})
+    # Nothing shows that round 2 had this checkpoint before the damage.
+    log.append_records(items[:2])
+    with pytest.raises(ForkError, match="round 3"):
+        log.append_records([items[1], CosignedRound(3, bytes(32), 3)])
+    assert disk.copy_image() == {name: torn}
+    log.append_records([*items[:2], items[2]._replace(time_seconds=99)])
+    assert disk.copy_image() == {name: data}

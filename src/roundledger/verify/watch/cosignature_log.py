@@ -47,26 +47,32 @@ class CosignatureLog:
         return None, 0
 
     def append_records(self, items: list[CosignedRound]) -> None:
-        """`items` are of ascending rounds. Those that the log has already must be equal."""
+        """`items` are of ascending rounds. Those that the log has already must be equal.
+
+        A power cut can tear any record behind the last sync. The caller keeps `items` durable
+        until this returns, so the log is written again from the first of them that it lacks.
+        """
         with closing(self._disk.open_file(self._name, create=True)) as file:
             count = file.get_size() // RECORD_BYTES
-            # A power cut can leave anything behind the last sync.
             while count >= items[0].round_number and not _read_record(file, count):
                 count -= 1
+            held = {i.round_number: _read_record(file, i.round_number) for i in items}
+            for item in items:
+                record = held[item.round_number]
+                if record and record.checkpoint_digest != item.checkpoint_digest:
+                    raise ForkError(
+                        f"this witness has cosigned another checkpoint of round {item.round_number}"
+                    )
+            # An equal later checkpoint shows that the damaged record was of the same history.
+            first_missing = next((number for number in held if not held[number]), count + 1)
+            if all(number in held for number in range(first_missing, count + 1)):
+                count = min(count, first_missing - 1)
             file.truncate(count * RECORD_BYTES)
             buffers = list[bytes]()
             for item in items:
                 if item.round_number > count:
-                    buffers += (
-                        bytes((item.round_number - count - 1) * RECORD_BYTES),
-                        _encode_record(item),
-                    )
+                    gap = bytes((item.round_number - count - 1) * RECORD_BYTES)
+                    buffers += gap, _encode_record(held[item.round_number] or item)
                     count = item.round_number
-                elif (held := _read_record(file, item.round_number)) and (
-                    held.checkpoint_digest != item.checkpoint_digest
-                ):
-                    raise ForkError(
-                        f"this witness has cosigned another checkpoint of round {item.round_number}"
-                    )
             file.append(buffers)
             file.sync()
