@@ -54,5 +54,6 @@ The table at the top rejected "Adam during the backward pass" too early: the cli
 It takes about 1.7 times the matrix products, and 23 GB over PCIe instead of 34. By the data sheets, that is a gain on PCIe 4.0 x8 and about even on x16; nothing was timed on a GPU.
 The first version had 6.41 GiB of live tensors on the device, which missed 7 GiB with the allocator's share: the hashers' leaves existed while the logits were computed again. Keeping the logits' gradient from the
 first pass, and summing the embedding's gradient in slices of 512 columns, gave 6.24 (5.42 at 1,024 tokens, 9.53 at 16,384).
+With the CPU's functions it gave the stored digests of two steps at 135M, and at 1.2B with 4,096 tokens.
 
 The 8% for the allocator and the 2 GiB for CUDA's libraries are guesses.
