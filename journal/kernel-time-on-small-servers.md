@@ -33,3 +33,16 @@ was switched out 390 times a second, and its threads about 700 times.
 
 Loopback has no cost per wake-up that would show the gain. So, on the same kind of machine: what do the changes save, and does a server with one
 core and 4 GiB carry the same share? The full size on 24 cores needs that.
+
+Commit 989f52a3, twice the parameters on six servers, of which three have one core; five replicas; rounds 6 and 7.
+
+| Core-seconds per round | Before | After |
+|---|---|---|
+| An aggregator | 21 (sampled), about 26 (counted) | 16.3, 18.1 and 22.7 on one core; 22.2 and 26.1 on two |
+| A replica | 15 to 20 | 6 to 8 as a follower, 16 as the leader |
+
+The machines differ more than the two commits: other tenants took 7 to 20% of their cycles, and the CPU times follow that share. One core and
+4 GiB carry the share, with little to spare. An aggregator holds 2.5 to 2.65 GB, and up to 3.5 GB while four rounds are summed again.
+
+The first delta was slow again (12 s in the median), although every kernel had been compiled. During those seconds, each host machine's one event loop was
+in the kernel or had lost its core, while it received 300 hosts' deltas into memory that the virtual machine had never touched. That points to the load generator.
