@@ -13,7 +13,7 @@ from roundledger.server.aggregator.repair import (
     early_sums,
     parities,
 )
-from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
+from roundledger.server.aggregator.repair.takeovers import TAKEOVER_DELAY_MS
 from roundledger.server.aggregator.store import archived_rounds
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
 from roundledger.server.aggregator.store.stripe_store import StripeStore

@@ -1,18 +1,22 @@
 """An archive that takes 200 ms per request, as a cloud bucket does."""
 
 import asyncio
+from collections import Counter
+from random import Random
 
 import pytest
 
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.repair import archive_checks, archiver
 from roundledger.server.aggregator.store import archived_rounds, remote_backups
-from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated, select_round_keys
 from tests.simulation import archive as simulated_archive
+from tests.simulation.loop import wait_until
 
 HOST_COUNT, ROUND_COUNT = 8, 6
 # A round's updates fill about 130 blocks.
 BLOCK_BYTES = 4
+ARCHIVE_SUMS = {"archive_sums": True, "retention_rounds": 100}
 
 
 @pytest.fixture(autouse=True)
@@ -60,3 +64,39 @@ async def test_one_member_copies_a_delta_after_a_long_distribution(monkeypatch):
     await cluster.run_rounds(1)
     await asyncio.sleep(30)
     assert sum("/delta-" in key for key in cluster.archive.written_keys) == 1
+
+
+async def cause_backlog(monkeypatch, seed, **settings):
+    """Finalize rounds during an outage that outlasts every member's takeover delay."""
+    monkeypatch.setattr(simulated_archive, "REPLY_DELAY_MS", 200)
+    cluster = Cluster(HOST_COUNT, archive=create_archive(), scrub_interval_ms=10**7, **settings)
+    await cluster.start()
+    with cluster.archive.fail_requests(Random(seed)):
+        await cluster.run_rounds(5 * ROUND_COUNT, is_finalized=True)
+        await cluster.run_rounds(2)
+        await asyncio.sleep(60 + seed)
+    return cluster
+
+
+@pytest.mark.parametrize(("seed", "settings"), [(0, {}), (0, ARCHIVE_SUMS), (1, ARCHIVE_SUMS)])
+@run_simulated
+async def test_one_member_uploads_each_object_after_an_outage(monkeypatch, seed, settings):
+    cluster = await cause_backlog(monkeypatch, seed, **settings)
+    await wait_for_indexes(cluster)
+    counts = Counter(select_round_keys(cluster.archive.written_keys))
+    assert [key for key, count in counts.items() if count > 1 and "probe" not in key] == []
+
+
+@run_simulated
+async def test_the_others_take_over_a_backlog_from_a_dead_member(monkeypatch):
+    cluster = await cause_backlog(monkeypatch, 0)
+    await asyncio.sleep(20)
+    cluster.crash_node(0)
+    await wait_for_indexes(cluster)
+
+
+async def wait_for_indexes(cluster):
+    def count_indexes():
+        return sum(key.endswith("index") for key in cluster.archive.objects)
+
+    await wait_until(lambda: count_indexes() == cluster.state.final_round, 300_000, 1_000)

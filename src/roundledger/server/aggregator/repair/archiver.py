@@ -7,6 +7,7 @@ it has acknowledged and served. See journal/archive-durability.md.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,6 +25,7 @@ from roundledger.server.aggregator.repair.content_checks import (
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
+from roundledger.server.aggregator.repair.takeovers import TAKEOVER_DELAY_MS, TakeoverTimer
 from roundledger.server.aggregator.repair.upload_schedule import UploadSchedule
 from roundledger.server.aggregator.store.archive import (
     MAX_CONCURRENT_OBJECTS,
@@ -62,8 +64,6 @@ from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import StorageError
 
-# A member waits this long, times its rank, without progress before it uploads a round itself.
-TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
@@ -87,6 +87,8 @@ class _RoundCopy:
     # Held while an upload is being justified, which can take a sum of the round.
     check_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     has_uploaded: bool = False
+    # When this member last began to upload an object.
+    takeover_ms: float = -math.inf
     # None until the copy is complete.
     archived_index: FinalIndex | None = None
     # For how long this process has run since then.
@@ -116,6 +118,7 @@ class Archiver:
         self._problems = problems
         # By round number.
         self._copies: dict[int, _RoundCopy] = {}
+        self._takeovers = TakeoverTimer(archive.client, peers, store.ledger)
         self._schedule = UploadSchedule(store, problems)
         self._has_complete_copy = asyncio.Event()
         # Separate repairs keep an upload to a slow store from delaying comparisons or deletions.
@@ -289,10 +292,9 @@ class Archiver:
         client, number = self._archive.client, copy.index.commit.round_number
         key = self._archive.format_key(number, name)
         async with client.lock_key(key):
-            takeover_ms = copy.progress_ms + self._peers.get_rank(number) * TAKEOVER_DELAY_MS
-            is_uploader = copy.has_uploaded or get_monotonic_ms() >= takeover_ms
             known = copy.objects.get(key)
-            if not ((info := known or await client.inspect_object(key)) or is_uploader):
+            info = known or await client.inspect_object(key)
+            if not ((is_uploader := self._is_uploader(copy)) or info):
                 return None
             async with client.block_permits:
                 data = content if isinstance(content, bytes) else await content()
@@ -306,11 +308,21 @@ class Archiver:
                         # The local copy stays until repair, the pruner or a restart makes it due.
                         self._store.catalog.apply_event(number, RoundEvent.UPLOAD_ENDED)
                         return None
+                    copy.takeover_ms = get_monotonic_ms()
                     info = await client.upload_object(key, data, summary)
                     copy.has_uploaded = True
+                elif info is not known:
+                    self._takeovers.record_progress(number)
         if info is not known:
             copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
         return info
+
+    def _is_uploader(self, copy: _RoundCopy) -> bool:
+        number = copy.index.commit.round_number
+        if copy.takeover_ms > self._archive.client.outage_end_ms:
+            return True
+        due_ms = copy.progress_ms + self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+        return get_monotonic_ms() >= due_ms and not self._takeovers.is_deferred(number)
 
     async def _may_upload(self, copy: _RoundCopy, name: str, replaced: ObjectInfo | None) -> bool:
         store, index, earlier = self._store, copy.index, copy.earlier_index

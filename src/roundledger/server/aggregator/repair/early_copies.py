@@ -4,10 +4,13 @@ Audits and replay need them after a rollback, and no re-execution reproduces a f
 delta of its round.
 """
 
+from contextlib import suppress
+
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.takeovers import DeferredError, TakeoverTimer
 from roundledger.server.aggregator.store.archived_rounds import (
     ArchivedRounds,
     format_delta_name,
@@ -31,6 +34,7 @@ class EarlyCopier:
         self._archive = archive
         self._peers = peers
         self._pacer = pacer
+        self._takeovers = TakeoverTimer(archive.client, peers, store.ledger)
         # The round number and digest of each object that was copied.
         self._copied: set[tuple[int, Digest]] = set()
         # The same for the others that this disk holds, with the time since which it does.
@@ -66,8 +70,10 @@ class EarlyCopier:
                 name, data = format_delta_name(digest), bytes(await store.read_delta(*part))
             else:
                 name, data = format_struck_name(digest), await store.read_struck(*part)
-            await self._archive.client.ensure_object(self._archive.format_key(number, name), data)
-            self._copied.add(part)
+            with suppress(DeferredError):
+                key = self._archive.format_key(number, name)
+                await self._takeovers.ensure_object(number, key, data)
+                self._copied.add(part)
 
         now_ms, upload_ms = get_monotonic_ms(), store.stripe.delta_bytes // MIN_UPLOAD_BYTES_PER_MS
         self._held_times = {
@@ -79,5 +85,6 @@ class EarlyCopier:
             part
             for part, start_ms in self._held_times.items()
             if now_ms - start_ms >= self._peers.get_rank(part[0]) * (EARLY_DELAY_MS + upload_ms)
+            and not self._takeovers.is_deferred(part[0])
         ]
         await self._retries.attempt_all(parts, copy_part)

@@ -13,10 +13,15 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.archiver import POLL_INTERVAL_MS, TAKEOVER_DELAY_MS
+from roundledger.server.aggregator.repair.archiver import POLL_INTERVAL_MS
 from roundledger.server.aggregator.repair.backups import open_backup_content, store_backup
 from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
+from roundledger.server.aggregator.repair.takeovers import (
+    TAKEOVER_DELAY_MS,
+    DeferredError,
+    TakeoverTimer,
+)
 from roundledger.server.aggregator.store.archive import map_objects
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
@@ -39,6 +44,9 @@ from roundledger.server.aggregator.stripe import split_buffer
 from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.storage.disk import StorageError
 
+# A round that has failed gets its turn after this many, before another member takes it over.
+MAX_BATCH_ROUNDS = 4
+
 
 class EarlySumCopier:
     def __init__(
@@ -48,6 +56,7 @@ class EarlySumCopier:
         self._archive = archive
         self._peers = peers
         self._pacer = pacer
+        self._takeovers = TakeoverTimer(archive.client, peers, store.ledger)
         # By waiting round: the time of its next check. That is `MAX_INTEGER` once it is durable.
         self._check_times: dict[int, int] = {}
         # By waiting round: the versions of its objects at the latest check.
@@ -57,6 +66,9 @@ class EarlySumCopier:
             self._list_rounds,
             self._copy_sum,
             RetrySchedule(store.stripe.settings),
+            # In the uploader's order, another member finds its progress before a missing round.
+            lambda number: (peers.get_rank(number), number),
+            max_batch_count=MAX_BATCH_ROUNDS,
             poll_interval_ms=POLL_INTERVAL_MS,
         )
 
@@ -75,6 +87,7 @@ class EarlySumCopier:
             number
             for number, check_ms in self._check_times.items()
             if check_ms <= now_ms and number not in catalog.get_task_rounds(RoundTask.BACK_UP_SUM)
+            if not self._takeovers.is_deferred(number)
         ]
 
     async def _copy_sum(self, number: int) -> None:
@@ -88,7 +101,10 @@ class EarlySumCopier:
                 store.catalog.finish_task(number, RoundTask.PRUNE)
                 return
             data, result = await self._read_sum(index), await store.history.read_result(number)
-        versions = await self._ensure_objects(index, data, result)
+        try:
+            versions = await self._ensure_objects(index, data, result)
+        except DeferredError:
+            return
         min_age_ms = compute_min_age_ms(store.stripe.settings.archive_durability_ms)
         is_durable = versions == self._versions.get(number)
         self._check_times[number] = MAX_INTEGER if is_durable else get_monotonic_ms() + min_age_ms
@@ -117,7 +133,7 @@ class EarlySumCopier:
 
         async def ensure_object(name: str, content: Buffer) -> Digest:
             key = archive.format_key(commit.round_number, name)
-            info = await archive.client.ensure_object(key, bytes(content))
+            info = await self._takeovers.ensure_object(commit.round_number, key, bytes(content))
             versions[name] = info.version
             return info.summary.digest
 

@@ -23,8 +23,9 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.archiver import TAKEOVER_DELAY_MS
+from roundledger.server.aggregator.repair.early_copies import MIN_UPLOAD_BYTES_PER_MS
 from roundledger.server.aggregator.repair.scrubber import MEAN_DOWNLOAD_BYTES, compute_pause_ms
+from roundledger.server.aggregator.repair.takeovers import TAKEOVER_DELAY_MS
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import encode_checked
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
@@ -252,6 +253,13 @@ class StateCopier:
             for outdated in range(max(0, last_outdated - SEARCHED_WINDOW_COUNT), last_outdated + 1):
                 await objects.delete_state(self._stripe, outdated)
             return False
+        # After an outage, each earlier member first gets the time for the uploads of its process.
+        stripe = self._stripe
+        upload_ms = stripe.held_stripe_count * stripe.state_bytes // MIN_UPLOAD_BYTES_PER_MS
+        wait_ms = self._peers.get_rank(window + index) * (TAKEOVER_DELAY_MS + upload_ms)
+        if (delay_ms := objects.client.outage_end_ms + wait_ms - get_monotonic_ms()) > 0:
+            await asyncio.sleep(delay_ms / 1000)
+            return await self._copy_state(window)
         async with self._memory_lock:
             await self._pacer.wait_for_distribution()
             number = self._states.get_final_snapshot_round()

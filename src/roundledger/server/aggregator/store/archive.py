@@ -1,6 +1,7 @@
 """The object store that final rounds can move to, and one process's use of it."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, suppress
@@ -164,6 +165,8 @@ class ArchiveClient:
         self._failure_counts: Counter[str] = Counter()
         self._retry_ms: Counter[str] = Counter()
         self._retry_locks = {kind: asyncio.Lock() for kind in (_READ, _WRITE, _DELETE)}
+        # When a request last succeeded after an outage.
+        self.outage_end_ms = -math.inf
         # Objects whose content was wrong or unreadable, which their metadata does not show, with
         # the latest version that was checked.
         self._damaged_versions: dict[str, str | None] = {}
@@ -244,12 +247,15 @@ class ArchiveClient:
             raise error
         return info
 
-    async def ensure_object(self, key: str, data: bytes) -> ObjectInfo:
-        """Upload the object, unless the store has these bytes already."""
+    async def ensure_object(
+        self, key: str, data: bytes, require_turn: Callable[[], None] = lambda: None
+    ) -> ObjectInfo:
+        """Upload the object, unless the store has these bytes already or `require_turn` raises."""
         async with self.lock_key(key):
             summary, info = await summarize_object(data), await self.inspect_object(key)
             if info and info.summary == summary:
                 return info
+            require_turn()
             return await self.upload_object(key, data, summary)
 
     async def delete_object(self, key: str) -> None:
@@ -402,6 +408,8 @@ class ArchiveClient:
             self._retry_ms[kind] = get_monotonic_ms() + MIN_BACKOFF_MS
 
     def _record_success(self, kind: str) -> None:
+        if self._failure_counts[kind] >= OUTAGE_FAILURE_COUNT:
+            self.outage_end_ms = get_monotonic_ms()
         self._failure_counts[kind] = self._retry_ms[kind] = 0
         self._problems.clear_problem("archive_unavailable", subject=f"{self.name} {kind}")
 
