@@ -158,7 +158,7 @@ def replace_node_keys(
     from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
-    if output is None and node in owner.run.manifest.list_replica_names():
+    if output is None and node.startswith("replica-"):
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     prepare_signing(owner, output)
     with owner.lock_files():
