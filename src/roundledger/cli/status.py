@@ -15,16 +15,17 @@ from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.client.invitation import Invitation
+    from roundledger.client.link_tokens import LinkToken
     from roundledger.protocol.api.health import Problem
     from roundledger.protocol.api.reads import Status
 
 # An invite is a secret, which an error about a missing directory would print.
-_INVITE_START = re.compile(r"\W*rl[0-9]+_[a-z2-7\s]{32}", re.IGNORECASE)
+_INVITE_START = re.compile(r"\W*rl[0-9]+_(link_)?[a-z2-7\s]{32}", re.IGNORECASE)
 
 
 def show_status(
     source: Annotated[
-        str, typer.Argument(help="A run directory, an invite, or the URL of a replica.")
+        str, typer.Argument(help="A run directory, an invite or link, or a replica's URL.")
     ],
     owner_key: Annotated[
         str | None, typer.Option(help="With a URL: the owner's public key.")
@@ -35,13 +36,14 @@ def show_status(
     import asyncio
 
     from roundledger.client.invitation import parse_invitation
+    from roundledger.client.link_tokens import parse_link_token
     from roundledger.client.reader import Reader
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.requests import fetch_best_status
     from roundledger.protocol.encoding import convert_to_json
 
     if _INVITE_START.match(source):
-        invitation = parse_invitation(source)
+        invitation = parse_link_token(source) or parse_invitation(source)
         public_key, status = invitation.owner_key, asyncio.run(_fetch_invited_status(invitation))
     elif "://" not in source:
         directory = RunDirectory(Path(source))
@@ -56,7 +58,7 @@ def show_status(
     print_report(report, *_format_status(status, public_key), as_json=as_json)
 
 
-async def _fetch_invited_status(invitation: Invitation) -> Status:
+async def _fetch_invited_status(invitation: Invitation | LinkToken) -> Status:
     from roundledger.client.connection import connect_run
 
     async with connect_run(
