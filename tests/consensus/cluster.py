@@ -22,6 +22,7 @@ class Replica:
         self.cluster = cluster
         self.index = index
         self.name = NodeRole.REPLICA.format_name(index)
+        self.work_ms = 50
         self.disk = MemoryDisk(cluster.random.getrandbits(64))
 
     def start(self, applied_index=0):
@@ -41,7 +42,9 @@ class Replica:
         cluster.network.attach(self.name, service, self.process)
         self.process.start(self.log.run())
         transport = cluster.network.create_transport(self.name)
-        self.handover = Handover(self.log, transport, service, lambda: 0)
+        self.handover = Handover(
+            self.log, transport, service, lambda: 0, measure_work_ms=lambda: self.work_ms
+        )
         self.process.start(self.handover.run())
         self.process.start(self._check_deliveries(self.log))
 

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from contextlib import suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from roundledger.server.replica.log import handover
 from tests.consensus.cluster import simulate
@@ -64,6 +64,21 @@ async def test_leader_stays_unless_a_delay_lasts_a_whole_round(cluster):
     assert leader.log.is_leader and leader.log.term == term
     is_lasting = True
     await asyncio.sleep(24)
+    assert cluster.find_leader(leader).log.term == term + 1
+
+
+@simulate(3)
+async def test_overloaded_leader_stays_unless_another_machine_is_much_faster(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}
+    delay_messages(cluster, lambda name: logs[name].is_leader)
+    for replica in cluster.replicas:
+        replica.handover._measure_local_delay = AsyncMock(return_value=100)
+    leader.work_ms = 90
+    await asyncio.sleep(60)
+    assert leader.log.is_leader and leader.log.term == term
+    leader.work_ms = 150
+    await asyncio.sleep(60)
     assert cluster.find_leader(leader).log.term == term + 1
 
 

@@ -64,6 +64,8 @@ class NodeContext:
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4
+    # Blocks for a fixed computation, and returns its duration with every wait for a core.
+    measure_work_ms: Callable[[], int] = int
     # The node directory, which outlives a failed mount of `disk`.
     node_disk: Disk | None = None
     # Of the node's peer key. `amend keys` raises it.

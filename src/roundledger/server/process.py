@@ -3,12 +3,14 @@
 import argparse
 import asyncio
 import dataclasses
+import hashlib
 import logging
 import os
 import re
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -56,6 +58,7 @@ if TYPE_CHECKING:
 
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
+WORK_TEST_BYTES = 32 * 2**20
 
 _ROUND_METRIC = "roundledger_http_round_requests_total"
 _MARKER_PATTERN = re.compile(r"identity\.(replica|aggregator|referee)-[0-9]+\.[0-9a-f]{16}")
@@ -152,6 +155,13 @@ def _record_key_generation(data_directory: Path, generation: int) -> None:
             (data_directory / f"key-generation.{generation}").touch()
 
 
+def _measure_work_ms() -> int:
+    """One call without the interpreter's lock, and far longer than a scheduler's time slice."""
+    start_seconds = time.monotonic()
+    hashlib.blake2b(bytes(WORK_TEST_BYTES))
+    return round(1000 * (time.monotonic() - start_seconds))
+
+
 def _bind_listener(address: str) -> socket.socket:
     host, port = tls.parse_address(address)
     is_ipv6 = ":" in host
@@ -233,6 +243,7 @@ async def _serve_node(
         is_receiving=lambda: peer_server.is_receiving(),
         file_system_id=file_system_id,
         core_count=runtime.count_usable_cores(),
+        measure_work_ms=_measure_work_ms,
         node_disk=FileDisk(directory.path),
         key_generation=identity.key_generation,
     )

@@ -114,6 +114,7 @@ class Replica:
             get_period_ms=lambda: (
                 0 if self.state.policy.seal_when_complete else self.state.policy.round_ms
             ),
+            measure_work_ms=context.measure_work_ms,
         )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service, self.state)

@@ -69,6 +69,10 @@ class LatencyReply(CheckedMessage, frozen=True):
     quorum_latency_ms: Unsigned
 
 
+class WorkReply(CheckedMessage, frozen=True):
+    work_ms: Unsigned
+
+
 class ConnectionsReply(CheckedMessage, frozen=True):
     # The peers that the replica can call directly, and that can call it.
     peer_count: Unsigned
@@ -103,6 +107,9 @@ DESCRIBE_LOG = define_replica_endpoint(
 PING = define_replica_endpoint("log.ping", Empty, Empty, "Answer at once.")
 MEASURE_LATENCY = define_replica_endpoint(
     "log.measure_latency", Empty, LatencyReply, "Measure the round trip to a majority."
+)
+MEASURE_WORK = define_replica_endpoint(
+    "log.measure_work", Empty, WorkReply, "Measure the duration of a fixed computation."
 )
 COUNT_CONNECTIONS = define_replica_endpoint(
     "log.count_connections", Empty, ConnectionsReply, "Test the direct calls to and from each peer."

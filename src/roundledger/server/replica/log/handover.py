@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from statistics import median_low
 
@@ -27,6 +27,10 @@ LATENCY_FACTOR = 1.5
 LATENCY_MARGIN_MS = 40
 # The margin grows with the fleet, which occupies any leader more than its followers.
 HOSTS_PER_MARGIN_MS = 15
+# A leader whose own process is the delay needs a successor whose machine computes this much faster.
+WORK_FACTOR = 2
+WAKEUPS_PER_PING = 3
+WORK_TEST_INTERVAL_MS = 5_000
 # Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
 # next tenure is this many times longer.
 TENURE_FACTOR = 4
@@ -48,6 +52,14 @@ MAX_DISCONNECTED_MS = 3_000
 logger = logging.getLogger(__name__)
 
 
+async def _take_median(measure_ms: Callable[[], Awaitable[int]]) -> int:
+    async def take_sample(sample_index: int) -> int:
+        await asyncio.sleep(sample_index * SAMPLE_INTERVAL_MS / 1000)
+        return await measure_ms()
+
+    return median_low(await run_concurrently(map(take_sample, range(SAMPLE_COUNT))))
+
+
 class Handover:
     def __init__(
         self,
@@ -57,8 +69,14 @@ class Handover:
         count_hosts: Callable[[], int],
         min_margin_ms: int = 0,
         get_period_ms: Callable[[], int] = int,
+        measure_work_ms: Callable[[], int] = int,
     ) -> None:
-        """Load comes in bursts with the period `get_period_ms`, so shorter delays do not count."""
+        """Load comes in bursts with the period `get_period_ms`, so shorter delays do not count.
+
+        `measure_work_ms` blocks for a fixed computation, and returns its duration.
+        """
+        self._measure_work_ms = measure_work_ms
+        self._next_work_test_ms = 0
         self._get_period_ms = get_period_ms
         self._log = log
         self._transport = transport
@@ -68,6 +86,7 @@ class Handover:
         self._request: endpoints.TakeOverRequest | None = None
         service.bind(endpoints.PING, self._answer_ping)
         service.bind(endpoints.MEASURE_LATENCY, self._report_latency)
+        service.bind(endpoints.MEASURE_WORK, self._report_work)
         service.bind(endpoints.COUNT_CONNECTIONS, self._report_connections)
         service.bind(endpoints.TAKE_OVER, self._take_over)
 
@@ -169,8 +188,12 @@ class Handover:
             is_brief = get_monotonic_ms() - fast_ms < min(self._get_period_ms(), MAX_PERIOD_MS)
             if latency_ms <= max_ms or slow_count < MIN_SLOW_PROBE_COUNT or is_brief:
                 continue
-            own_ms, best_ms, best_index = await self._compare_latencies()
-            if own_ms > max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms()):
+            own_ms, local_ms, best_ms, best_index = await self._compare_latencies()
+            limit_ms = max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms())
+            # The leader's own work would delay a successor as much, unless its machine is faster.
+            if own_ms - local_ms > limit_ms or (
+                own_ms > limit_ms and await self._has_faster_machine(best_index)
+            ):
                 logger.warning(
                     "handing over to replica %d, which reaches a majority in %d ms, not %d ms",
                     *(best_index, best_ms, own_ms),
@@ -185,13 +208,34 @@ class Handover:
     def _get_margin_ms(self) -> int:
         return self._min_margin_ms + self._count_hosts() // HOSTS_PER_MARGIN_MS
 
-    async def _compare_latencies(self) -> tuple[int, int, int]:
-        """Return this replica's latency, the best of the others', and that replica's index."""
+    async def _compare_latencies(self) -> tuple[int, int, int, int]:
+        """Return this replica's latency and local delay, and the best peer's latency and index."""
         peer_names = self._peer_names
-        own_ms, *peer_latencies_ms = await run_concurrently(
-            [self._measure_latency(), *map(self._fetch_latency, peer_names.values())]
+        own_ms, local_ms, *peer_latencies_ms = await run_concurrently(
+            [
+                self._measure_latency(),
+                _take_median(self._measure_local_delay),
+                *map(self._fetch_latency, peer_names.values()),
+            ]
         )
-        return own_ms, *min(zip(peer_latencies_ms, peer_names, strict=True))
+        return own_ms, local_ms, *min(zip(peer_latencies_ms, peer_names, strict=True))
+
+    async def _has_faster_machine(self, peer_index: int) -> bool:
+        if get_monotonic_ms() < self._next_work_test_ms:
+            return False
+        self._next_work_test_ms = get_monotonic_ms() + WORK_TEST_INTERVAL_MS
+        name = NodeRole.REPLICA.format_name(peer_index)
+        call = self._transport.call(
+            name, endpoints.MEASURE_WORK, Empty(), timeout_ms=WORK_TEST_INTERVAL_MS
+        )
+        with suppress(RequestError):
+            own, peer = await run_concurrently([self._report_work(Empty()), call])
+            logger.info(
+                "this leader is slow; a computation takes %d ms here, and %d ms on replica %d",
+                *(own.work_ms, peer.work_ms, peer_index),
+            )
+            return own.work_ms > WORK_FACTOR * peer.work_ms
+        return False
 
     async def _hand_over(self, successor_index: int, request: endpoints.TakeOverRequest) -> None:
         log, name = self._log, NodeRole.REPLICA.format_name(successor_index)
@@ -217,11 +261,14 @@ class Handover:
         return reply.quorum_latency_ms
 
     async def _measure_latency(self) -> int:
-        async def take_sample(sample_index: int) -> int:
-            await asyncio.sleep(sample_index * SAMPLE_INTERVAL_MS / 1000)
-            return await self._ping_majority()
+        return await _take_median(self._ping_majority)
 
-        return median_low(await run_concurrently(map(take_sample, range(SAMPLE_COUNT))))
+    async def _measure_local_delay(self) -> int:
+        """Take as many turns of this process's event loop as a ping does, without the network."""
+        start_ms = get_monotonic_ms()
+        for _ in range(WAKEUPS_PER_PING):
+            await asyncio.sleep(0.001)
+        return get_monotonic_ms() - start_ms
 
     async def _ping_majority(self) -> int:
         """Return the milliseconds until a majority has answered, at most `PING_TIMEOUT_MS`."""
@@ -249,6 +296,9 @@ class Handover:
         latency_ms = await self._measure_latency()
         self._require_serving()
         return endpoints.LatencyReply(latency_ms)
+
+    async def _report_work(self, _: Empty) -> endpoints.WorkReply:
+        return endpoints.WorkReply(await asyncio.to_thread(self._measure_work_ms))
 
     async def _report_connections(self, _: Empty) -> endpoints.ConnectionsReply:
         peer_count = await self._log.router.count_connections(CONNECTION_TIMEOUT_MS)
