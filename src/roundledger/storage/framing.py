@@ -48,6 +48,9 @@ class Header(NamedTuple):
 def compute_checksum(parts: Iterable[Buffer]) -> bytes:
     hasher = xxh3_64()
     for part in parts:
+        if len(part) <= _LOCKED_HASH_BYTES:
+            hasher.update(part)
+            continue
         is_short = len(part) <= _MAX_LOCKED_SLICE_COUNT * _LOCKED_HASH_BYTES
         slice_bytes = _LOCKED_HASH_BYTES if is_short else len(part)
         for start in range(0, len(part), slice_bytes):

@@ -19,6 +19,7 @@ from roundledger.server.aggregator.ingest.decisions import (
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.pending import PendingUpdate, PendingUpdates
 from roundledger.server.aggregator.ingest.replication import Replicator
+from roundledger.server.aggregator.ingest.upload_batches import UploadBatches
 from roundledger.server.aggregator.ledger_view import RoundContent
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -43,9 +44,11 @@ class UploadHandler:
         self._admission = replicator.admission
         self._pending = pending
         self._detector = detector
+        self._batches = UploadBatches(store.ledger, store.stripe)
         self._limiter = KeyLimiter(lambda: store.ledger.state.position)
 
     async def handle_upload(self, upload: StripeUpload) -> UploadReply:
+        await self._batches.wait_for_batch()
         round_ms = self._ledger.state.policy.round_ms
         self._admission.update_parameters(self._stripe.payload_bytes, round_ms)
         request_count = 1 + len(upload.payload) // BYTES_PER_REQUEST
