@@ -1,5 +1,6 @@
 """One stripe's verified updates, from their arrival until the ledger accepts or excludes them."""
 
+import asyncio
 import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -13,7 +14,6 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits, UpdateAuditors
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ledger_view import LedgerView
-from roundledger.server.waiting import ChangeNotifier
 
 # Frequent commands that cannot change whether a header is admissible.
 _NEUTRAL_COMMANDS = (
@@ -61,15 +61,34 @@ class PendingUpdate:
     check_digest: Digest | None = None
     # Identifies the leadership to which the header was last reported.
     report_key: object = None
-    changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+    # Each wait with its stages. A `ChangeNotifier` would also resume it at a change between them.
+    waits: dict[asyncio.Future[None], tuple[Stage, ...]] = field(default_factory=dict)
 
     def enter_stage(self, stage: Stage) -> None:
         if stage in _NEXT_STAGES[self.stage]:
             self.stage = stage
-            self.changes.notify()
+            for waiter, stages in self.waits.items():
+                if stage not in stages:
+                    _end_wait(waiter)
 
     async def wait_while_in(self, *stages: Stage, timeout_ms: int | None = None) -> None:
-        await self.changes.wait_until(lambda: self.stage not in stages, timeout_ms)
+        """Return once the stage has been another, or after `timeout_ms`."""
+        if self.stage not in stages:
+            return
+        loop = asyncio.get_running_loop()
+        self.waits[waiter := loop.create_future()] = stages
+        timer = timeout_ms and loop.call_later(timeout_ms / 1000, _end_wait, waiter)
+        try:
+            await waiter
+        finally:
+            del self.waits[waiter]
+            if timer:
+                timer.cancel()
+
+
+def _end_wait(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
 
 
 class PendingUpdates:

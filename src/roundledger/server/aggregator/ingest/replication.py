@@ -90,7 +90,8 @@ class Replicator:
             self._start_write(pending, stored)
         if wait_ms:
             await pending.wait_while_in(Stage.REPLICATING, Stage.DURABLE, timeout_ms=wait_ms)
-        await pending.wait_while_in(Stage.REPLICATING)
+        while pending.stage is Stage.REPLICATING:  # A retry may have started another write.
+            await pending.wait_while_in(Stage.REPLICATING)
 
     async def handle_relay(self, request: RelayRequest) -> RelayReply:
         store, headers, source_name = self._store, request.headers, caller_node_name.get()
