@@ -8,7 +8,8 @@ from contextlib import ExitStack
 import pytest
 
 from roundledger.client.link_tokens import parse_link_token
-from roundledger.owner.application_files import read_first_column
+from roundledger.owner.application_files import read_invite_ids
+from roundledger.protocol.enrollment import build_invite_id, format_invite_id
 from roundledger.protocol.errors import ConfigurationError
 from tests.owner.test_restore import create_synthetic_run, pause_after_round
 from tests.support.commands import (
@@ -161,9 +162,18 @@ def test_bad_arguments_name_their_cause(tmp_path):
 
 
 def test_approval_file_is_read_as_spreadsheets_save_it(tmp_path):
-    path = tmp_path / "queue.csv"
-    path.write_bytes('\ufeff"Invite_ID";name\r\n\r\n id_1;id_2\r"ID_3"\tx\u2028id_4\n;;\n'.encode())
-    assert read_first_column(path) == ["id_1", "ID_3"]
+    path, owner_key = tmp_path / "queue.csv", bytes(32)
+    ids = [build_invite_id(owner_key, bytes([number]) * 8) for number in range(3)]
+    first, second, smuggled = map(format_invite_id, ids)
+    for text in (
+        f'\ufeff\r\nname;"Invite_ID"\r\nx; {first}\r"a\n;{smuggled};";{second.upper()}\n;',
+        f"{first}\n{second} \n",
+    ):
+        path.write_bytes(text.encode())
+        assert read_invite_ids(path, owner_key) == ids[:2]
+    path.write_text(f"{first}\nTotal,1")
+    with pytest.raises(ConfigurationError, match="line 2: 'total' is mistyped"):
+        read_invite_ids(path, owner_key)
     path.write_text("invite_id\n", "utf-16")
     with pytest.raises(ConfigurationError, match="is not UTF-8"):
-        read_first_column(path)
+        read_invite_ids(path, owner_key)

@@ -11,6 +11,7 @@ from roundledger.client.applications import send_application
 from roundledger.owner.sign_up import approve_keys, fetch_queue
 from roundledger.protocol.api import admission
 from roundledger.protocol.api.participation import ENROLL, SUBMIT_ORDER, EnrollRequest, OrderRequest
+from roundledger.protocol.applications import MachineSummary, sign_application
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import InviteSelection, Order, RevokeInvites
 from roundledger.protocol.profiles import Profile
@@ -113,12 +114,14 @@ def test_nobody_else_can_change_an_application_or_read_the_queue():
     async def check_refusals(cluster, session):
         await send_application(session, application := create_application(0, name="Ada"))
         form = replace(application.form.body, profile=Profile(name="Eve"))
+        multiline_form = replace(form, machine=MachineSummary(problem="a\nb"))
         party_token = build_link_token(KEYED_RUN, 2, is_party=True)
         forged_link = replace(TOKEN.link, body=replace(TOKEN.link.body, quota=99))
         for invalid in (
             replace(application, form=replace(application.form, body=form)),
             replace(application, redemption_signature=bytes(64)),
             create_application(1, name="a\x1b[2J"),
+            sign_application(RUN, multiline_form, derive_key("applicant", 0)),
             create_application(1, party_token),
             create_application(1, replace(TOKEN, link=forged_link)),
             create_application(1, build_link_token(KEYED_RUN, 3, is_party=False, run_id=bytes(32))),

@@ -168,7 +168,7 @@ def approve_applications(
     directory: RunDirectoryArgument,
     invite_ids: Annotated[list[str] | None, typer.Argument(help="Ids from `queue`.")] = None,
     file: Annotated[
-        Path | None, typer.Option(help="A file with one id at the start of each row.")
+        Path | None, typer.Option(help="A file of `queue --output`, or one id per line.")
     ] = None,
     approves_all: Annotated[bool, typer.Option("--all", help="Every waiting key.")] = False,
     link: _LinkFilter = None,
@@ -178,7 +178,7 @@ def approve_applications(
     as_json: JsonOption = False,
 ) -> None:
     """Enroll waiting keys. Their `join` starts by itself. `revoke ID` refuses one instead."""
-    from roundledger.owner.application_files import read_first_column
+    from roundledger.owner.application_files import read_invite_ids
     from roundledger.owner.orders import present_credential
     from roundledger.owner.sign_up import approve_keys, find_enrolled_indexes
     from roundledger.owner.signing import Owner
@@ -187,8 +187,8 @@ def approve_applications(
     if bool(invite_ids or file) == approves_all:
         raise ConfigurationError("name the keys by their ids or with --file, or else pass --all")
     owner, words = Owner(directory), " ".join(invite_ids or ()).replace(",", " ").split()
-    words += read_first_column(file) if file else []
     ids = {parse_invite_id(word, owner.key.public_key) for word in words}
+    ids.update(read_invite_ids(file, owner.key.public_key) if file else ())
     all_keys = _fetch_keys(owner)
     keys = _filter_keys(owner, all_keys, link, capable, max_per_address)
     keys = [key for key in keys if approves_all or key.invite_id in ids]

@@ -51,7 +51,7 @@ async def summarize_machine(
         contribution_ms=round(1000 * speed.compute_contribution_seconds(local_steps)),
         device=speed.device[:MAX_LABEL_CHARACTERS],
         device_count=len(report.devices),
-        problem=(report.problem or "")[:MAX_LABEL_CHARACTERS],
+        problem="".join(filter(str.isprintable, report.problem or ""))[:MAX_LABEL_CHARACTERS],
     )
 
 

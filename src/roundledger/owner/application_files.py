@@ -7,7 +7,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from roundledger.owner.sign_up import WaitingKey
+from roundledger.protocol.enrollment import parse_invite_id
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.signatures import PublicKey
 from roundledger.storage.local_files import read_file, write_file
 
 MAX_FILE_BYTES = 128 * 1024 * 1024
@@ -45,11 +47,27 @@ def _quote_formula(value: object) -> object:
     return f"'{value}" if isinstance(value, str) and value.startswith(_FORMULA_PREFIXES) else value
 
 
-def read_first_column(path: Path) -> list[str]:
-    """Return the first word of each row but the header, whichever delimiter follows it."""
+def read_invite_ids(path: Path, owner_key: PublicKey) -> list[bytes]:
+    """Read the column `invite_id`, or the first one of a file without a header."""
     try:
         text = read_file(path, MAX_FILE_BYTES).decode("utf-8-sig")
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 text: {error}") from error
-    matches = (re.search(r"\w+", line) for line in io.StringIO(text, newline=None))
-    return [match[0] for match in matches if match and match[0].lower() != ID_COLUMN]
+    delimiter = match[0] if (match := re.search(r"[,;\t]", text)) else ","
+    reader = csv.reader(io.StringIO(text, newline=None), delimiter=delimiter, skipinitialspace=True)
+    invite_ids, column_index, is_first_row = list[bytes](), 0, True
+    try:
+        for row in reader:
+            cells = [cell.strip().lower() for cell in row]
+            if is_first_row and ID_COLUMN in cells:
+                column_index = cells.index(ID_COLUMN)
+            elif any(cells):
+                cell = "".join(cells[column_index : column_index + 1])
+                invite_ids.append(parse_invite_id(cell, owner_key))
+            is_first_row &= not any(cells)
+    except (ConfigurationError, csv.Error) as error:
+        raise ConfigurationError(
+            f"{path}, line {reader.line_num}: {error}; expected a header with {ID_COLUMN}, and "
+            "then only one row per key"
+        ) from error
+    return invite_ids

@@ -68,6 +68,8 @@ def verify_application(run: Run, application: Application) -> ApplicationForm:
     signed = Signed(redemption, application.redemption_signature)
     verify_signature(run.run_id, signed, form.public_key)
     verify_profile_text(form.profile)
+    if not (form.machine.device + form.machine.problem).isprintable():
+        raise VerificationError("the machine's device or problem has unprintable characters")
     return form
 
 
