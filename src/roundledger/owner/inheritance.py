@@ -8,7 +8,6 @@ from typing import TypeVar
 
 from msgspec.structs import astuple, replace
 
-from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import run_concurrently
 from roundledger.owner.directory import RunDirectory
@@ -16,8 +15,11 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.api.admission import GET_INHERITANCE, OwnerProof, OwnerRead
 from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
 from roundledger.protocol.api.ownership import InheritedInvite
-from roundledger.protocol.api.reads import ParticipantReply
+from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, ParticipantReply
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
+from roundledger.protocol.entries import Enroll, Entry
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.inheritance import AncestorKey, Credit, Inherit, Inheritance
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import (
@@ -34,10 +36,11 @@ from roundledger.protocol.progress import count_step_tokens
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
 from roundledger.server.config import NodeDirectory
-from roundledger.verify.downloads import fetch_enrollment
 
 # A key takes at most 400 bytes, and an order at most 1 MiB.
 ITEMS_PER_ORDER = 2_000
+MAX_SKIPPED_ENTRIES = 16
+PARALLEL_READ_COUNT = 16
 
 T = TypeVar("T")
 
@@ -200,12 +203,34 @@ def _split_items(items: Sequence[T]) -> list[tuple[T, ...]]:
 async def fetch_inherited_participants(
     session: Session, owner: Owner, orders: Sequence[Signed[Order]]
 ) -> list[InheritedParticipant]:
-    enrolled: list[tuple[Enrollment, ParticipantReply]] = []
+    replies: list[ParticipantReply] = []
     while page := (
-        await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=len(enrolled)))
+        await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=len(replies), max_count=500))
     ).participants:
-        enrollments = await run_concurrently(
-            fetch_enrollment(Reader(session), item.participant_index) for item in page
-        )
-        enrolled += zip(enrollments, page, strict=True)
-    return select_participants(owner, enrolled, orders)
+        replies += page
+    enrollments = await _fetch_enrollments(session, {item.enroll_index for item in replies})
+    return select_participants(owner, ((enrollments[i.enroll_index], i) for i in replies), orders)
+
+
+async def _fetch_enrollments(session: Session, log_indexes: set[int]) -> dict[int, Enrollment]:
+    """Read neighbouring entries together, because nobody trains meanwhile."""
+    spans: list[range] = []
+    for index in sorted(log_indexes):
+        is_near = spans and index - spans[-1].stop <= MAX_SKIPPED_ENTRIES
+        spans.append(range(spans.pop().start if is_near else index, index + 1))
+    enrollments, remaining_spans = dict[int, Enrollment](), iter(spans)
+
+    async def read_spans() -> None:
+        for span in remaining_spans:
+            while span:
+                request = EntriesRead(span.start, len(span), min_log_index=span[-1])
+                entries = (await session.call_replica(READ_ENTRIES, request)).entries
+                for index in log_indexes.intersection(span[: len(entries)]):
+                    command = decode(entries[index - span.start], Entry).command
+                    if not isinstance(command, Enroll):
+                        raise VerificationError(f"ledger entry {index} is not an enrollment")
+                    enrollments[index] = command.enrollment
+                span = span[len(entries) :]
+
+    await run_concurrently(read_spans() for _ in range(PARALLEL_READ_COUNT))
+    return enrollments
