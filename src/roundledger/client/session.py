@@ -23,6 +23,7 @@ from roundledger.client.call_schedule import (
     CallTimeoutError,
     CallTiming,
 )
+from roundledger.client.groups import KnownGroups
 from roundledger.client.retry_policy import Reaction, RetryPolicy, get_retry_policy
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
@@ -62,6 +63,7 @@ class Session:
         self.transport = transport
         self.replica_names = replica_names
         self.random = random
+        self.groups = KnownGroups()
         self.retry_timeout_ms = retry_timeout_ms
         self.min_hedge_ms: float = DEFAULT_MIN_HEDGE_MS
         self.max_backoff_ms: float = MAX_BACKOFF_MS

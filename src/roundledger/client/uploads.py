@@ -10,6 +10,7 @@ from typing import Any, cast
 
 from msgspec import structs
 
+from roundledger.client.groups import call_group
 from roundledger.client.session import Session
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.common import MAX_WAIT_MS
@@ -233,10 +234,11 @@ class Upload:
             wait_ms=min(MAX_WAIT_MS, int(ACCEPTANCE_WAIT_FACTOR * hedge_ms)) if is_last else 0,
         )
         self._senders[stripe_index].awaits_acceptance = is_last
-        group_names = self._manifest.list_group_names(stripe_index)
         remaining_ms, is_early = self._get_remaining_ms(), self._hedges_early
-        reply = await self._session.call(
-            group_names,
+        reply = await call_group(
+            self._session,
+            self._manifest,
+            stripe_index,
             UPLOAD_STRIPE,
             request,
             hedge_ms=hedge_ms

@@ -5,6 +5,7 @@ from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.groups import MoveProgress
 from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.rpc import define_replica_endpoint
@@ -53,6 +54,7 @@ class LeaderView(Message, frozen=True):
     # See `Duties.busy_replica_name`.
     busy_replica_name: str | None = None
     verification: Verification = Verification()
+    move_progress: tuple[MoveProgress, ...] = ()
 
 
 class PassBatch(CheckedMessage, frozen=True):

@@ -156,7 +156,7 @@ class Leader:
     async def report_stripes(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         await self._signatures.cache_signatures(report)
         planner = await self._wait_for_planner()
-        groups = dict(enumerate(self._applier.state.manifest.stripe_groups))
+        groups = {i: item.holder_indexes for i, item in enumerate(self._applier.state.groups)}
         indexes = [stripe.stripe_index for stripe in report.stripes]
         if len({i for i in indexes if report.aggregator_index in groups.get(i, ())}) < len(indexes):
             raise UnavailableError(f"aggregator {report.aggregator_index} lacks stripes {indexes}")
@@ -197,6 +197,7 @@ class Leader:
                 if name not in self._cluster.replica_names
             ),
             online=self._presences.merge_presences(report.presences, now_ms),
+            move_progress=planner.reports.list_move_progress(),
             busy_replica_name=self._cluster.node_name if self._can_shed_participants() else None,
         )
 
