@@ -70,7 +70,7 @@ class Planner:
         self.leadership_id = leadership_id
         self.clock = LedgerClock(state.time_ms, state.policy.round_ms)
         self.reports = GroupReports(
-            state.manifest, scale_timeout_ms(state.manifest, settings.report_timeout_ms)
+            state, scale_timeout_ms(state.manifest, settings.report_timeout_ms)
         )
         # Why the leader withholds an entry that the ledger's own conditions allow.
         self.round_blocker: Blocker | None = None
@@ -168,6 +168,7 @@ class Planner:
             self._last_scheduling_ms, self._needs_scheduling = now_ms, False
             self._last_scheduling_time_ms = self.clock.time_ms
             commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
+            commands += self.reports.plan_moves()
         if signed_headers := self._take_due_headers(now_ms):
             commands.append(entries.Accept(signed_headers))
         commands += (
