@@ -75,6 +75,9 @@ class Disk(Protocol):
     def delete_file(self, name: str) -> None:
         """Delete `name` durably, if it exists. Open handles can still read it."""
 
+    def delete_directory(self, name: str) -> None:
+        """Delete `name` with its content, if it exists. A crash leaves all of it there, or none."""
+
     def list_files(self, directory: str = "") -> list[str]:
         """Return the sorted base names of the files directly in `directory`, if it exists."""
 
@@ -297,6 +300,19 @@ class FileDisk:
         with suppress(MissingFileError), _translate_errors("delete", path):
             path.unlink(missing_ok=True)
             self.sync_names(path.parent)
+
+    def delete_directory(self, name: str) -> None:
+        path, renamed = self._resolve_path(name), self._root / f"{name}.deleted"
+        with _translate_errors("delete", path):
+            with suppress(FileNotFoundError):
+                shutil.rmtree(renamed)
+            if path.exists():
+                path.replace(renamed)
+                self.sync_names(path.parent)
+                self._durable_directories -= {
+                    item for item in list(self._durable_directories) if item.is_relative_to(path)
+                }
+                shutil.rmtree(renamed)
 
     def list_files(self, directory: str = "") -> list[str]:
         path = self._resolve_path(directory)

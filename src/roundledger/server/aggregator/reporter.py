@@ -1,7 +1,7 @@
 """Tells the leader what this aggregator holds: at every change, and periodically."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -35,7 +35,7 @@ class Reporter:
         self,
         shared: SharedComponents,
         settings: AggregatorSettings,
-        members: Sequence[GroupMember],
+        members: Collection[GroupMember],
         awaits_exclusion: Callable[[], bool],
     ) -> None:
         self._context = shared.context

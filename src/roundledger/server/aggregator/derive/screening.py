@@ -149,11 +149,10 @@ class Screener:
         self._pacer = pacer
         self._get_local_statistics = get_local_statistics
         self._groups = [
-            PeerGroup(context, index, first_stripe.settings.peer_timeout_ms)
+            PeerGroup(context, first_store.ledger, index, first_stripe.settings.peer_timeout_ms)
             for index in range(first_stripe.recipe.stripe_count)
         ]
         self._recipe = first_stripe.recipe
-        self._rank = self._groups[0].get_rank(0)
         self._bytes_per_update = first_stripe.payload_bytes * first_stripe.held_stripe_count
         # By seal index.
         self._due_times: dict[int, float] = {}
@@ -166,7 +165,8 @@ class Screener:
         loop = asyncio.get_running_loop()
         while commits := self._list_unscreened():
             delay_ms = self._pacer.estimate_distribution_ms()
-            due_time = loop.time() + (delay_ms + self._rank * TAKEOVER_DELAY_MS) / 1000
+            delay_ms += self._groups[0].get_rank(0) * TAKEOVER_DELAY_MS
+            due_time = loop.time() + delay_ms / 1000
             self._due_times = {
                 commit.seal_index: self._due_times.get(commit.seal_index, due_time)
                 for commit in commits

@@ -1,6 +1,7 @@
 """Copies the head's state from the group, when that is faster than replaying up to it."""
 
 import asyncio
+from contextlib import nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ObjectRead
@@ -103,7 +104,7 @@ class StateTransfer:
                 store.stripe.index, RoundNumber(number), result.optimizer, max_bytes=1
             )
             await peers.call(name, FETCH_OBJECT, probe)
-            with self._pacer.prioritize_state_transfer():
+            with self._pacer.prioritize_state_transfer() if peers.is_member else nullcontext():
                 return await self._download_state(name, commit)
 
         try:

@@ -28,7 +28,7 @@ class WriteBacklog:
 
     def __init__(self, stripe_count: int) -> None:
         self.admission = UploadAdmission()
-        self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
+        self.stripe_count = stripe_count
         self._changes = ChangeNotifier()
         self._waiting_count = 0
         self._permits = asyncio.Semaphore(UPLOADS_PER_ITERATION)
@@ -56,4 +56,4 @@ class WriteBacklog:
             self._waiting_count -= 1
 
     def _has_capacity(self) -> bool:
-        return self.admission.backlog_bytes < self._max_bytes
+        return self.admission.backlog_bytes < self.stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE

@@ -25,6 +25,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.entries import Accept, RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
 from roundledger.server.aggregator.ingest.abandoned_headers import AbandonedHeaders
@@ -55,7 +56,9 @@ class EquivocationDetector:
     ) -> None:
         self._ledger = ledger
         self._retry_interval_ms = settings.retry_interval_ms
-        self._group = PeerGroup(context, 0, settings.peer_timeout_ms)
+        self._group = PeerGroup(context, ledger, 0, settings.peer_timeout_ms)
+        # The members to which the settled headers went. A restart assumes those of the manifest.
+        self._forwarded_names = self._group.member_names
         self._log = HeaderLog(context.disk, FILE_NAME, self._list_kept_headers)
         self._abandoned = AbandonedHeaders(ledger)
         self._changes = ChangeSignal()
@@ -73,6 +76,7 @@ class EquivocationDetector:
         for kept in await self._log.recover():
             self.add_headers([kept.header], is_settled=kept.is_settled)
         self._keep_abandoned_headers()
+        self._follow_group()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -136,6 +140,8 @@ class EquivocationDetector:
             for header in outcome.command.headers:
                 self._compare_header(header)
         self._keep_abandoned_headers()
+        if isinstance(outcome.command, AdvanceMove):
+            self._follow_group()
 
     def observe_reset(self) -> None:
         """Compare again the headers whose slots the skipped entries could have filled."""
@@ -144,7 +150,16 @@ class EquivocationDetector:
                 if slot.round_number > self._final_round:
                     self._unsettled[signed.body] = signed
         self._keep_abandoned_headers()
+        self._follow_group()
         self._changes.notify()
+
+    def _follow_group(self) -> None:
+        """A majority of other members need not include one of those that have a header."""
+        if (names := self._group.member_names) != self._forwarded_names:
+            self._forwarded_names = names
+            for kept in self._headers.values():
+                self._unsettled |= {signed.body: signed for signed in kept.values()}
+            self._changes.notify()
 
     def _keep_abandoned_headers(self) -> None:
         """The ledger state drops these when their rounds reopen. All members see them here."""
@@ -349,4 +364,6 @@ class EquivocationDetector:
                 return True
             return False
 
-        return sum(await asyncio.gather(*map(send_headers, group.member_names))) >= group.majority
+        names = group.member_names
+        stored_count = sum(await asyncio.gather(*map(send_headers, names)))
+        return stored_count >= group.majority and names == group.member_names

@@ -99,7 +99,11 @@ class PendingUpdates:
         # Those that are new, or that an entry may have affected since they were judged.
         self._unjudged: dict[_Key, PendingUpdate] = {}
         ledger.entry_listeners.append(self._observe_entry)
-        ledger.reset_listeners.append(lambda: self._unjudged.update(self.updates))
+        ledger.reset_listeners.append(self._observe_reset)
+
+    def close(self) -> None:
+        self._ledger.entry_listeners.remove(self._observe_entry)
+        self._ledger.reset_listeners.remove(self._observe_reset)
 
     def register(self, header: SignedHeader, log_index: int) -> PendingUpdate | None:
         """Return the entry of `header`, or None if its executor signed another for the slot."""
@@ -149,6 +153,9 @@ class PendingUpdates:
     def _resolve_update(self, key: _Key) -> None:
         self._unjudged.pop(key, None)
         self.updates.pop(key).enter_stage(Stage.RESOLVED)
+
+    def _observe_reset(self) -> None:
+        self._unjudged.update(self.updates)
 
     def _observe_entry(self, outcome: Outcome) -> None:
         state, command = self._ledger.state, outcome.command

@@ -51,6 +51,8 @@ class Replicator:
         self._pending = pending
         self._reportable = reportable
         self._backlog = backlog
+        # The undecided ones, by `id`.
+        self._writes: dict[int, PendingUpdate] = {}
         self.admission = backlog.admission
         self.relay = Relay(store.stripe, store.ledger, peers, self._store_own_updates)
 
@@ -115,6 +117,11 @@ class Replicator:
             return RelayReply(is_stored)
         stages = (entry.stage if entry else None for entry in entries)
         return RelayReply(is_stored, tuple(stage in _OWNED_STAGES for stage in stages))
+
+    def fail_writes(self) -> None:
+        """Call this once the relay has stopped, so that no upload waits for it."""
+        for pending in list(self._writes.values()):
+            self._finish_write(pending, is_durable=False)
 
     async def run_adoption(self) -> NoReturn:
         """Complete the writes whose receiver may have died between acknowledging and reporting."""
@@ -218,6 +225,7 @@ class Replicator:
     def _start_write(self, pending: PendingUpdate, stored: StoredObject) -> None:
         if pending.stage is Stage.UNCONFIRMED:
             pending.enter_stage(Stage.REPLICATING)
+            self._writes[id(pending)] = pending
             self.admission.start_write(id(pending), len(stored.data))
             on_outcome = partial(self._finish_write, pending)
             self.relay.replicate(
@@ -225,6 +233,7 @@ class Replicator:
             )
 
     def _finish_write(self, pending: PendingUpdate, is_durable: bool) -> None:
+        del self._writes[id(pending)]
         self._backlog.finish_write(id(pending), is_durable=is_durable)
         if is_durable:
             self._confirm_update(pending)

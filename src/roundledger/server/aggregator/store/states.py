@@ -80,9 +80,10 @@ class StateStore:
         self._snapshots: set[SnapshotKey] = set()
         self._write_lock = asyncio.Lock()
         self.sums = SumStore(store)
-        store.space.snapshot_reservations.append(
-            lambda: max(0, SNAPSHOT_COUNT - len(self._snapshots)) * stripe.state_bytes
-        )
+
+    def count_reserved_bytes(self) -> int:
+        """Return the size of the snapshots that have yet to be written."""
+        return max(0, SNAPSHOT_COUNT - len(self._snapshots)) * self._store.stripe.state_bytes
 
     async def recover(self) -> None:
         await self.sums.recover()
