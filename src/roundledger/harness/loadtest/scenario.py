@@ -137,9 +137,12 @@ class FaultKind(StrEnum):
     REVOKE = "revoke"
     PAUSE_RUN = "pause_run"
     AMEND_AUDITS = "amend_audits"
+    ADD_MACHINE = "add_machine"
+    REMOVE_MACHINE = "remove_machine"
 
 
 KILLING_KINDS = (FaultKind.KILL, FaultKind.WIPE, FaultKind.RESTORE, FaultKind.POWER_LOSS)
+MACHINE_CHANGE_KINDS = (FaultKind.ADD_MACHINE, FaultKind.REMOVE_MACHINE)
 # These kinds are orders of the owner.
 _UNTARGETED_KINDS = (FaultKind.PAUSE_RUN, FaultKind.AMEND_AUDITS)
 ORDER_KINDS = (FaultKind.REVOKE, *_UNTARGETED_KINDS)
@@ -194,12 +197,17 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     bit_count: Annotated[int, Meta(ge=1, le=10_000)] | None = None
     offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
     audits: AuditSettings | None = None
+    # For a change of machines: how long the node that is killed at each of its steps stays down.
+    crash_seconds: Delay | None = None
 
     def __post_init__(self) -> None:
-        if bool(self.targets) == (self.kind in _UNTARGETED_KINDS):
+        if bool(self.targets) == (self.kind in (*_UNTARGETED_KINDS, FaultKind.ADD_MACHINE)):
             raise ValueError(f"kind={self.kind} {'takes no' if self.targets else 'needs'} targets")
         if self.until_round and self.duration_seconds is None:
             raise ValueError("until_round needs duration_seconds, which may be 0")
+        unused = "duration_seconds" if self.kind in MACHINE_CHANGE_KINDS else "crash_seconds"
+        if getattr(self, unused) is not None:
+            raise ValueError(f"kind={self.kind} takes no {unused}")
         for name in _KIND_SETTINGS.values():
             is_needed = _KIND_SETTINGS.get(self.kind) == name
             if is_needed == (getattr(self, name) is None):
