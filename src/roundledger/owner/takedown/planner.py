@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from roundledger.client.groups import fetch_groups
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
@@ -43,6 +44,7 @@ from roundledger.protocol.api.stripes import (
 )
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.groups import format_aggregator_names
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, RemoveData
@@ -354,9 +356,10 @@ class TakedownPlanner:
         commit = (await self._reader.fetch_round(round_number)).summary.commit
         if commit is None or not commit.contribution_count:
             return
+        groups = await fetch_groups(self._session, self._manifest)
         for stripe_index, result in enumerate(commit.results):
             fields = stripe_index, round_number, result.aggregate
-            group = self._manifest.list_group_names(stripe_index)
+            group = format_aggregator_names(groups[stripe_index])
             for names in [[name] for name in group] if asks_all else [group]:
                 with suppress(NotFoundError):
                     await self._probe_blocks(names, GET_UPDATES, UpdatesRead(*fields, max_bytes=1))

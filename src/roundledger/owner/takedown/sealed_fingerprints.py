@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from nacl.secret import SecretBox
 
+from roundledger.client.groups import fetch_groups
 from roundledger.client.session import Session
 from roundledger.owner.signing import Owner
 from roundledger.owner.takedown.documents import (
@@ -31,6 +32,7 @@ from roundledger.protocol.api.fingerprints import (
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.groups import format_aggregator_names
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
@@ -68,7 +70,7 @@ async def upload_records(
         for request in requests:
             await session.call([node_name], STORE_FINGERPRINTS, request)
 
-    await call_majority(manifest.list_group_names(FINGERPRINT_STRIPE), _PURPOSE, store_records)
+    await call_majority(await _fetch_member_names(session, manifest), _PURPOSE, store_records)
 
 
 async def download_records(session: Session, owner: Owner) -> None:
@@ -79,7 +81,7 @@ async def download_records(session: Session, owner: Owner) -> None:
         return await session.call(node_names, READ_FINGERPRINTS, ReadFingerprintsRequest(read))
 
     manifest, owner_path = owner.run.manifest, owner.directory.owner_path
-    names = manifest.list_group_names(FINGERPRINT_STRIPE)
+    names = await _fetch_member_names(session, manifest)
     listings = await call_majority(names, _PURPOSE, lambda name: read_records([name], None))
     digests = {digest for reply in listings.values() for digest in reply.digests}
     local = seal_records(owner, read_applied_records(owner_path))
@@ -92,6 +94,10 @@ async def download_records(session: Session, owner: Owner) -> None:
         record = decode(_create_box(owner).decrypt(statement.ciphertext), DocumentRecord)
         save_applied_ranges(owner_path, record.ranges)
         save_documents(owner_path, record)
+
+
+async def _fetch_member_names(session: Session, manifest: Manifest) -> list[str]:
+    return format_aggregator_names((await fetch_groups(session, manifest))[FINGERPRINT_STRIPE])
 
 
 async def call_majority(

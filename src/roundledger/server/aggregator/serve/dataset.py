@@ -78,6 +78,7 @@ class DatasetService:
         if isinstance(self._dataset, ShardedDataset):
             self._repairer = ShardRepairer(context, settings, self._dataset, self._is_removed, lock)
         self._added = AddedDataService(context, settings, ledger, self._is_removed)
+        self.has_added_data = self._added.has_all_shards
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(GET_DATASET_CHUNK, self.get_chunk)
