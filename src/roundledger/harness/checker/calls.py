@@ -4,6 +4,7 @@ from typing import Any
 
 from roundledger.harness.checker.downloads import DownloadChecker
 from roundledger.harness.checker.duties import DutyChecker
+from roundledger.harness.checker.groups import check_wrong_node
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.mirror import MirrorChecker
 from roundledger.harness.checker.order_effects import OrderEffectChecker
@@ -130,6 +131,9 @@ class CallChecker:
         match error.code:
             case replies.UnavailableError.code | replies.InProgressError.code:
                 pass
+            case replies.WrongNodeError.code:
+                groups = self._timeline.states[position.log_index].terms.groups
+                check_wrong_node(groups, call.node_name, request)
             case replies.QueuedError.code:
                 if not (isinstance(request, RangeRead | StripeUpload) and error.retry_after_ms):
                     message = "queued for no transfer, or without retry_after_ms"

@@ -4,9 +4,11 @@ The load test runs it over a recorded ledger, and the simulator at each entry as
 """
 
 from collections.abc import Iterable, Iterator, Set
+from dataclasses import replace
 
 from roundledger.harness.checker.admissions import AdmissionRules
 from roundledger.harness.checker.audit_rules import AuditRules
+from roundledger.harness.checker.groups import advance_move
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.levels import LevelRules
 from roundledger.harness.checker.orders import apply_order
@@ -23,6 +25,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, InviteHolder
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.manifest import verify_manifest
@@ -143,6 +146,12 @@ class LedgerInterpreter:
                 self._rollbacks.presume_fakes(
                     selection.contribution_ids, self._audits.unchecked_winners
                 )
+            case AdvanceMove(move_id):
+                numbers = move_id.stripe_index, len(timeline.attempts) - 1, self._final_round
+                if groups := advance_move(self._terms.groups, *numbers):
+                    self._terms = replace(self._terms, groups=groups)
+                else:
+                    self._report_stale_entry(Check.OWNER_ORDER, "no move may advance")
             case entries.Finalize(seal_index):
                 self._finalize_round(seal_index)
 
