@@ -272,7 +272,9 @@ async def wipe_quorum_intersection(injector):
     simulation, random = injector.simulation, injector.random
     if not await injector.wait_for_command(entries.OpenRound):
         return
-    group = random.choice([simulation.replica_names, simulation.run.manifest.list_group_names(0)])
+    group = random.choice(
+        [simulation.replica_names, simulation.monitor.state.groups[0].member_names]
+    )
     names = random.sample(group, len(group))
     names.sort(key=lambda name: name == simulation.find_leader())
     minority_count = len(names) // 2

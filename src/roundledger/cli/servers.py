@@ -10,6 +10,7 @@ import typer
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.orders import prepare_signing, print_notes, query_cluster
 from roundledger.cli.output import print_report
+from roundledger.cli.stripe_moves import balance_stripes, drain_aggregators
 
 if TYPE_CHECKING:
     from pathlib import Path
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
     from roundledger.owner.signing import Owner
 
 app = typer.Typer()
+app.command("balance")(balance_stripes)
+app.command("drain")(drain_aggregators)
 
 NodeArgument = Annotated[str, typer.Argument(help="A node name, such as replica-3.")]
 TimeoutOption = Annotated[

@@ -98,6 +98,7 @@ class FleetWorker:
         transport = HttpTransport(
             self._node_urls,
             spec.invitation.trust,
+            run_id=spec.invitation.run_id,
             credential=format_credential(
                 spec.invitation.run_id, spec.participant_index, spec.derive_signing_key()
             ),

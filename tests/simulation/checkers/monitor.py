@@ -171,12 +171,13 @@ class Monitor:
 
     def _update_obligations(self, command):
         """Aggregators must keep the updates of the current lineage, and every committed delta."""
-        list_group_names = self._manifest.list_group_names
+        self.durability.follow_groups(self.timeline.states[-1].terms.groups)
+        groups = self.durability.stripe_groups
         if isinstance(command, entries.Commit):
             description = f"the delta of seal_index={command.seal_index}"
             for stripe_index, delta in enumerate(self.oracle.lineage[-1].stripe_deltas):
                 key = command.seal_index, stripe_index
-                group_names = list_group_names(stripe_index)
+                group_names = groups[stripe_index]
                 self.durability.add_obligation(key, description, delta, group_names)
         previous, latest = self.timeline.states[-2:]
         if previous.epoch == latest.epoch and not isinstance(
@@ -193,7 +194,7 @@ class Monitor:
                 slot = header.slot
                 description = f"the update of host {slot.host_index} in round {slot.round_number}"
                 for stripe_index, payload in enumerate(self.oracle.list_payloads(header)):
-                    key, group_names = (header, stripe_index), list_group_names(stripe_index)
+                    key, group_names = (header, stripe_index), groups[stripe_index]
                     self.durability.add_obligation(key, description, payload, group_names)
         self._lineage_headers = headers
 

@@ -97,11 +97,13 @@ class ForgerySender:
         endpoint: Endpoint[RequestT, ReplyT],
         request: RequestT,
         node_names: Sequence[str] | None = None,
+        transport: Transport | None = None,
     ) -> None:
         """Report the first definite answer of `node_names`, by default the replicas."""
         refusal = None
         try:
-            await self.session.call(node_names or self.session.replica_names, endpoint, request)
+            names = node_names or self.session.replica_names
+            await self.session.call(names, endpoint, request, transport=transport)
         except RequestError as error:
             refusal = f"{error.code}: {error}"
         self.context.emit_event(ForgeryAnswered(description, refusal))

@@ -9,6 +9,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.enrollment import InviteId
+from roundledger.protocol.groups import MoveStatus
 from roundledger.protocol.history import (
     Advisory,
     CommittedRound,
@@ -123,6 +124,7 @@ class Status(Reply, frozen=True):
     useful_share: float | None = None
     # None from a replica of an earlier release.
     training: TrainingProgress | None = None
+    stripe_moves: tuple[MoveStatus, ...] = ()
 
 
 class RoundSummary(Message, frozen=True):

@@ -14,6 +14,7 @@ from roundledger.protocol.api.health import GET_HEALTH, Health
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole, Transport
+from roundledger.server.group_view import GroupView
 from roundledger.server.health.settings import HealthSettings
 from roundledger.server.node import NodeContext
 
@@ -27,6 +28,7 @@ class Prober:
     def __init__(self, context: NodeContext, role: NodeRole, settings: HealthSettings) -> None:
         self._context = context
         self._role = role
+        self._view = GroupView(context)
         self._settings = settings
 
     async def run(self) -> None:
@@ -49,7 +51,7 @@ class Prober:
             return list(context.node_urls)
         indexes = {
             index
-            for group in context.run.manifest.stripe_groups
+            for group in (item.holder_indexes for item in self._view.groups)
             if self._role is NodeRole.REFEREE or context.node_index in group
             for index in group
         }

@@ -80,8 +80,6 @@ class ForkGuard:
         self._has_seen_fork = False
         self._polls = ChangeNotifier()
         self._deadline_ms: int | None = None
-        manifest = context.run.manifest
-        self._groups = list(map(manifest.list_group_names, range(len(manifest.stripe_groups))))
 
     def judge_ledger(self) -> Standing:
         return Standing.FORKED if self._list_contradicting_names() else self._judge_holds()
@@ -290,7 +288,10 @@ class ForkGuard:
             and is_intact(anchor)
             and not self._contains(anchor)
         }
-        return decisions.find_contradicting_majority(self._groups, self._anchors)
+        return decisions.find_contradicting_majority(self._list_groups(), self._anchors)
+
+    def _list_groups(self) -> list[list[str]]:
+        return [group.member_names for group in self._state.groups]
 
     def _has_first_start_ended(self) -> bool:
         """A new ledger does not wait long for aggregators, which may never have run."""
@@ -308,7 +309,7 @@ class ForkGuard:
         return {name for name, nonce in self._acceptances.items() if nonce == latest_nonce}
 
     def is_accepted(self) -> bool:
-        return decisions.is_accepted_by_groups(self._groups, self._list_accepting_names())
+        return decisions.is_accepted_by_groups(self._list_groups(), self._list_accepting_names())
 
     def _contains(self, anchor: StateCheck) -> bool:
         log, log_index = self._log, anchor.log_index

@@ -77,6 +77,7 @@ class ReadService:
             {name: url for name, url in context.node_urls.items() if name not in omitted_names},
             PROTOCOL_VERSION,
             tuple(order for order in nodes.orders if not isinstance(order.body.action, AddNode)),
+            tuple(group.member_indexes for group in self._state.groups),
         )
 
     async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:

@@ -15,6 +15,7 @@ from roundledger.planning.useful_share import estimate_useful_share
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
+from roundledger.protocol.groups import list_move_statuses
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.replica.api.progress import summarize_training
 from roundledger.server.replica.api.waits import (
@@ -119,6 +120,7 @@ class StatusService:
             successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
             useful_share=estimate_useful_share(state),
             training=summarize_training(state),
+            stripe_moves=list_move_statuses(state.groups, self._liveness.view.move_progress),
         )
 
     def _get_log_status(self) -> LogStatus:
@@ -154,7 +156,8 @@ class StatusService:
 
     def _assess_node(self, node: NodeHealth) -> NodeHealth:
         context, name, now_ms = self._context, node.node_name, get_monotonic_ms()
-        problems = tuple(context.observations.iterate_problems(name, context.run.manifest, now_ms))
+        groups = self._applier.state.groups
+        problems = tuple(context.observations.iterate_problems(name, groups, now_ms))
         state = next((item.code for item in problems if item.is_disabling), node.state)
         if (node.state, state) in LOG_STATE_PRECEDENCES:
             state = node.state
