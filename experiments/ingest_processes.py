@@ -80,7 +80,8 @@ class IngestProcess:
         transport = PeerTransport(peer_addresses, self._identity, PeerSettings(), None)
         peers = SimpleNamespace(
             majority=2,
-            peer_names=[other for other in MEMBER_NAMES if other != name],
+            own_name=name,
+            member_names=MEMBER_NAMES,
             call=partial(transport.call, timeout_ms=TIMEOUT_MS),
         )
         ledger = SimpleNamespace(state=SimpleNamespace(log_index=0, active_hosts=host_indexes))

@@ -1,35 +1,46 @@
-# Moving a stripe's copy between aggregators: a design, not built
+# Moving a stripe's copy between aggregators
 
-**Problem.** The manifest fixes each stripe's group. A machine can be replaced under its name, but adding or draining one needs a successor run. About 35 modules read the groups from the manifest.
+**Problem.** The manifest fixed each stripe's group. A machine could be replaced under its name, but adding or draining one needed a successor run, with a new URL and a download of the weights by every host.
 
-## Proposal
+## Options
 
-The groups move into the ledger's state, and the manifest only gives their first value. One order, `move_copy(stripe, source, target)`, starts a move. A stripe has one move at a time.
-
-| Phase | Write quorum | Ends when | Entry |
-|---|---|---|---|
-| Learning | A majority of the old group. The target gets every relay, and counts for nothing | The target reports that it has no incomplete round, which already covers backups, parities and a final snapshot | `promote_copy`, by the leader |
-| Joint | A majority of the old group and one of the new, for `stored`, results and held rounds | Every round that had opened at the promotion is final | `retire_copy` |
-| Retired | A majority of the new group | The source has deleted the stripe, once the target reports again that it is complete | None |
-
-The target starts as an empty disk does today: it copies the head state, the non-final rounds and then the history, at the priority of repair. No new transfer is needed.
-
-**Why a joint phase.** With A, B, C becoming B, C, D, an upload that was `stored` on A and B is on one new member only. If B then fails, the new majority lacks a confirmed update.
-So the old group answers for its rounds until they are final, and finality already needs a majority that holds the round. The members count by the ledger position that they report, so a stale member's vote cannot complete a later quorum.
-
-| Trap | Answer |
+| Design | Verdict |
 |---|---|
-| Stripe 0's group keeps headers, fingerprints and the ledger's copy | The target copies the first two before it reports complete. Today a new disk gets no earlier unaccepted headers |
-| A member's rank picks who uploads a round | Ranks follow the group at the round's finality. A wrong rank costs a duplicate upload, and no loss |
-| Clients have an old group | An aggregator answers `wrong_node` with its position, and the client reads the groups again. The source relays until it is retired |
-| A restored ledger predates the move, but the source has deleted its copy | The source deletes only after the `retire_copy` entry is in the archive, and one more round is final. `restore` starts a successor with the groups of its own run file |
-| The source is dead | The move proceeds from the other two, and is the same as a replacement |
-| The target is dead | `cancel_move` is valid while it learns. In the joint phase, the other two members are a majority of both groups |
-| The disk's reservation and the caches assume fixed stripes per process | The target refuses to learn without the space for the stripe. Members must be created and ended while the node runs |
+| Switch the group at one round's opening | Rejected: a rollback reopens earlier rounds, whose group may be gone by then |
+| Learner, joint quorums, retirement (the first design) | Not built. It has three phases, and two quorums for each write, result and held round. Every relay has a fourth receiver at the priority of rounds |
+| Learner, then one switch, and the source stays a source of repair | Built |
+| One order per move, with `cancel_move` | Rejected: the owner's command must live for hours, or be repeated. One order with all planned groups also covers cancellation |
+| Restart an aggregator whose stripes change | Rejected: when three machines grow to five, all three release at about the same time |
 
-Certificates name no group, so they verify as before. Replay applies the three entries and reads nothing from them.
+## Why no joint quorum
 
-**Cost, calculated.** A stripe of 100 million parameters has 1.2 GB of state, about 1 GB per unarchived round and 47 MB of backup per archived one. After a month, the backups are 1.4 TB, which is 3 hours at 1 Gbit/s.
-With a second bucket or a replicated archive the target may omit them, as a short disk does, and then needs about 15 GB.
+The first design reasoned from consensus: with A, B, C becoming B, C, D, an update that was `stored` on A and B is on one new member only. But no aggregator decides anything from a quorum's
+silence that a referee or a digest does not check, so quorums need not intersect. The update only has to stay on two disks. A therefore keeps its copy, and the others keep asking it, until D holds
+every round that had opened at the switch, and that round is final. A node that admits an update of a later round has applied that round's opening, and thus the switch, so no stale writer reaches further.
+Any majority of the old group, without A and with D, is a majority of the new one.
 
-**Rejected.** Switching the group at one round's opening needs no joint quorum, but a rollback reopens earlier rounds, whose group may be gone by then.
+Three things did rely on intersection, and each has its own step:
+
+| Reliance | Step |
+|---|---|
+| "A majority lacks this backup or update" | A conclusion needs answers from all sources but the tolerated number, where sources include the leaving members and exclude the learner |
+| Two headers of one slot meet on stripe 0's group | Each node forwards its kept headers again when that group changes |
+| The owner writes and reads the hashes of excluded data on majorities | A write is confirmed after a read barrier. A new member copies before it answers |
+
+The learner gets no relays. It repairs at the lowest priority, and its share of the open round arrives a little later.
+
+## Wrong guesses
+
+- "Complete" could not be the existing metric of incomplete rounds: that includes the open round, so under load it is rarely 0. The report covers the rounds up to a number that the ledger fixes.
+- Reverting a move whose new member dies fails if the source is dead too, which is the usual reason for a move. A move therefore carries a list of leaving members to the next target.
+- The client first adopted the position of a `wrong_node` reply. Such a reply can come from another run, whose position would have barred the client from every node.
+- Deleting a stripe file by file can leave a result file without its backup. If the stripe then returned, that round would count as complete. The directory is renamed first.
+
+## Clients
+
+A target takes the source's position in its group, and a client addresses positions. It reads the groups only after a `wrong_node`, or before it retries a suspect member. A run without moves thus
+costs no request, duties carry no groups, and the clients that preferred the source are exactly those that go to the target.
+
+## Cost
+
+Calculated: a stripe of 100 million parameters has 1.2 GB of state, about 1 GB per unarchived round and 47 MB of backup per archived one. After a month, the backups are 1.4 TB, which is 3 hours at 1 Gbit/s.

@@ -79,6 +79,7 @@ class ScriptedReplica(LedgerScript):
         self.service.bind(nodes.PROPOSE, self._propose_command)
         self.service.bind(nodes.REPORT_STRIPES, self._record_report)
         self.service.bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
+        self.service.bind(reads.GET_RUN, self._get_run)
         self.service.bind(reads.READ_ENTRIES, self._read_entries)
         self.service.bind(reads.GET_ROUND, self._get_round)
         self.service.bind(reads.LIST_ROUNDS, self._list_rounds)
@@ -91,10 +92,11 @@ class ScriptedReplica(LedgerScript):
     def change_leader(self):
         self.leadership_id += 1
         self.reports, self.durable_stripes = {}, defaultdict(set)
-        self.group_reports = GroupReports(self.state.manifest, timeout_ms=1_000)
+        self.group_reports = GroupReports(self.state, timeout_ms=1_000)
 
     def list_stripe_reports(self, stripe_index, faulty_index=None):
-        correct = (report for index, report in self.reports.items() if index != faulty_index)
+        members = {*self.state.groups[stripe_index].member_indexes} - {faulty_index}
+        correct = (report for index, report in self.reports.items() if index in members)
         reports = (stripe for report in correct for stripe in report.stripes)
         return [stripe for stripe in reports if stripe.stripe_index == stripe_index]
 
@@ -122,6 +124,11 @@ class ScriptedReplica(LedgerScript):
         await self.changes.wait_until(lambda: self.state.log_index > start, request.wait_ms)
         new_entries = tuple(self.encoded_entries[start:])
         return nodes.FollowReply(self.state.position, new_entries, "replica-0", self.leadership_id)
+
+    async def _get_run(self, _):
+        groups = tuple(group.member_indexes for group in self.state.groups)
+        manifest = self.keyed_run.run.signed_manifest
+        return reads.RunReply(self.state.position, manifest, {}, stripe_groups=groups)
 
     async def _read_entries(self, request):
         selected = self.encoded_entries[request.first_index - 1 :][: request.max_count]
@@ -313,7 +320,8 @@ class Cluster:
         return reply.status
 
     async def submit_uploads(self, uploads):
-        for upload, group in zip(uploads, self.stripe_groups, strict=True):
+        groups = (group.member_indexes for group in self.state.groups)
+        for upload, group in zip(uploads, groups, strict=True):
             ready = [
                 index for index in group if index in self.nodes and self.nodes[index].is_ready()
             ]

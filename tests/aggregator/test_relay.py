@@ -22,7 +22,12 @@ def test_a_large_fleet_delays_only_partial_batches(host_count, expected_sizes):
         return [True] * len(updates)
 
     async def run_scenario():
-        relay = Relay(stripe, ledger, SimpleNamespace(majority=1, peer_names=()), store_batch)
+        relay = Relay(
+            stripe,
+            ledger,
+            SimpleNamespace(majority=1, own_name="own", member_names=["own"]),
+            store_batch,
+        )
         async with TaskScope() as scope:
             scope.create_task(relay.run())
             for _ in range(7):

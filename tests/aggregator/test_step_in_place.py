@@ -164,7 +164,7 @@ async def test_a_snapshot_is_checked_without_loading_it(monkeypatch):
 async def test_the_optimizer_of_a_final_snapshot_is_served_from_the_disk():
     cluster = await Cluster(12, cache_bytes=1).start()
     await run_derived_rounds(cluster, 2)
-    handler = OptimizerHandler(cluster.nodes[0].members, files=None)
+    handler = OptimizerHandler(cluster.nodes[0].get_member, files=None)
     request = ObjectRead(0, 2, cluster.state.head_commit.results[0].optimizer)
     get_member(cluster).states._is_snapshot_due = lambda: False
     with pytest.raises(NotFoundError):

@@ -58,7 +58,8 @@ async def read_chunks(url, spec):
 def create_downloader(url, spec, limit=None, retry_timeout_ms=None):
     """Its aggregator has no chunk."""
     shards = ShardSpec(SHARDS.chunks_per_shard, str(url))
-    manifest = Mock(recipe=Mock(dataset=spec, shards=shards), aggregator_count=1)
+    recipe = Mock(dataset=spec, shards=shards, stripe_count=1)
+    manifest = Mock(recipe=recipe, stripe_groups=((0,),))
     transport = Mock(call=AsyncMock(side_effect=NotFoundError("absent here")))
     session = Session(transport, (), Random(0), retry_timeout_ms=retry_timeout_ms)
     return Downloader(session, manifest, limit)
@@ -197,7 +198,7 @@ def test_mirror_is_tried_again_in_the_next_round_while_an_aggregator_is_silent(t
     async def scenario():
         async with serve_mirror(tmp_path, create_flaky_handler(tmp_path)) as (server, _):
             downloader = create_downloader(server.make_url("/other"), spec)
-            downloader.manifest.aggregator_count, dataset = 3, PartialDataset(spec)
+            downloader.manifest.stripe_groups, dataset = ((0, 1, 2),), PartialDataset(spec)
             downloader.session.transport.call = call_aggregator
             task = asyncio.create_task(downloader.fill_chunks(dataset, [0]))
             await wait_until(lambda: not unasked_names)

@@ -164,7 +164,7 @@ def test_hedged_copies_do_not_keep_a_slow_link_from_every_deadline():
 
 def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
     recipe = build_recipe("synthetic", {"parameter_count": 2_000_000}, TEST_TEXT)
-    manifest = Mock(recipe=recipe, list_group_names=lambda _: ["a"], policy=Mock(round_ms=90_000))
+    manifest = Mock(recipe=recipe, stripe_groups=((0,),), policy=Mock(round_ms=90_000))
     limit, requested_bytes = BandwidthLimit(250_000), []
 
     async def record_request(node_name, endpoint, request, *, timeout_ms):
@@ -182,7 +182,7 @@ def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
 @pytest.mark.parametrize("bytes_per_second", [1_000, 250_000, 10**9])
 def test_download_under_a_limit_requests_each_byte_once(bytes_per_second):
     recipe = build_recipe("synthetic", {"parameter_count": 2_000_000}, TEST_TEXT)
-    manifest = Mock(recipe=recipe, list_group_names=lambda _: ["a"], policy=Mock(round_ms=90_000))
+    manifest = Mock(recipe=recipe, stripe_groups=((0,),), policy=Mock(round_ms=90_000))
     delta, requested_bytes = Random(0).randbytes(get_delta_bytes(recipe, 0)), []
 
     async def read_range(node_name, endpoint, request, *, timeout_ms):

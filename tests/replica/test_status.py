@@ -8,6 +8,7 @@ from roundledger.protocol.api.browsing import HOST_PAGE_ROUNDS, LIST_HOST_SLOTS,
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Health, Problem
 from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.protocol.groups import create_groups
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.server.health.observations import STABLE_UPTIME_MS, NodeObservations
 from roundledger.server.replica.api.activity import ActivityIndex
@@ -81,7 +82,9 @@ class Probes:
         return [
             (name, problem.code, problem.is_disabling)
             for name in NAMES
-            for problem in self.observations.iterate_problems(name, self._manifest, now_ms)
+            for problem in self.observations.iterate_problems(
+                name, create_groups(self._manifest.stripe_groups), now_ms
+            )
         ]
 
 

@@ -115,6 +115,12 @@ class MemoryDisk:
         deleted = self._inodes.pop(name, _Inode())
         self.report_removal(deleted.data[: deleted.synced_size])
 
+    def delete_directory(self, name):
+        self.begin_write("delete", name)
+        deleted = [self._inodes.pop(i) for i in list(self._inodes) if i.startswith(f"{name}/")]
+        for inode in deleted:
+            self.report_removal(inode.data[: inode.synced_size])
+
     def list_files(self, directory=""):
         paths = map(posixpath.split, self._inodes)
         return sorted(base_name for parent, base_name in paths if parent == directory.rstrip("/"))

@@ -73,10 +73,9 @@ def vote_before_rejoin(_, membership, reports):
     return values[membership.majority - 1] if len(values) >= membership.majority else NO_QUORUM
 
 
-@register_bug("P1", "server.aggregator.peers:PeerGroup.__init__")
-def acknowledge_uploads_on_a_minority(initialize, group, *arguments):
-    initialize(group, *arguments)
-    group.majority = 1
+@register_bug("P1", "server.aggregator.peers:compute_majority")
+def acknowledge_uploads_on_a_minority(_, member_count):
+    return 1
 
 
 @register_bug("P1", "server.aggregator.store.history_store:HistoryStore.delete_other_copies")

@@ -18,6 +18,7 @@ from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.participation import ChallengeRequest, Duties
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
@@ -101,7 +102,7 @@ def check_recorded_calls(simulation):
 
     def create_transport(name):
         transport = create_unrecorded_transport(name)
-        if name in (*simulation.node_names, USER_NAME):
+        if name == USER_NAME or name.startswith(tuple(NodeRole)):
             return transport
         participant_index = simulation.participant_indexes.get(name)
         return recording.RecordingTransport(transport, call_log, name, participant_index)

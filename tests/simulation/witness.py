@@ -33,7 +33,7 @@ def serve_optimizer_states(cluster):
 
     def bind_and_serve(name, node, process):
         if isinstance(node, Aggregator):
-            node.service.bind(GET_OPTIMIZER, OptimizerHandler(node.members, None).get_optimizer)
+            node.service.bind(GET_OPTIMIZER, OptimizerHandler(node.get_member, None).get_optimizer)
         serve_node(name, node, process)
 
     cluster.serve_node = bind_and_serve

@@ -99,7 +99,7 @@ class RandomClient:
         uploads = list(self._simulation.monitor.oracle.uploads.values())
         return [
             (
-                self._simulation.run.manifest.list_group_names(upload.proof.leaf_index),
+                self._simulation.monitor.durability.stripe_groups[upload.proof.leaf_index],
                 stripes.UPLOAD_STRIPE,
                 structs.replace(upload, min_log_index=0, wait_ms=0),
             )
@@ -109,11 +109,11 @@ class RandomClient:
 
 def iterate_downloads(simulation, attempt):
     """Yield (group, endpoint, request) for each object of `attempt` and its parents."""
-    manifest, final_round = simulation.run.manifest, simulation.monitor.state.final_round
+    groups, final_round = simulation.monitor.state.groups, simulation.monitor.state.final_round
     while number := attempt.round_number:
         seal_index = attempt.commit.seal_index if number > final_round else None
         for index, result in enumerate(attempt.commit.results):
-            names = manifest.list_group_names(index)
+            names = groups[index].member_names
             yield names, stripes.GET_WEIGHTS, stripes.ObjectRead(index, number, result.weights)
             yield names, stripes.GET_DELTA, stripes.ObjectRead(index, number, result.delta)
             request = stripes.UpdatesRead(index, number, result.aggregate, seal_index)

@@ -112,6 +112,7 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
                 (label, f"{blocker.message} ({_format_duration(blocker.duration_ms)} so far)")
             )
             lines += [("", cause) for cause in blocker.causes]
+    lines += [(f"stripe {i.stripe_index}", i.describe_progress()) for i in status.stripe_moves]
     lines += [("warning", _format_problem(problem)) for problem in status.problems]
     for node in status.nodes:
         duration = "" if node.state == "active" else f" for {_format_duration(node.duration_ms)}"

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from roundledger.client.groups import call_group
 from roundledger.client.session import Session
 from roundledger.concurrency import TaskScope, compute_by_size, get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.mirror import (
@@ -74,15 +75,19 @@ class MirrorClient:
         """Return None unless the mirror has them, and is not bypassed."""
         if self.is_bypassed:
             return None
-        names = self._manifest.list_group_names(lookup.stripe_index)
         brief_session = copy.copy(session)
         brief_session.retry_timeout_ms, brief_session.on_retry = LOOKUP_TIMEOUT_MS, None
         try:
             endpoint: Endpoint[Any, MirrorLocation] = (
                 LOCATE_DELTA if isinstance(lookup, DeltaLookup) else LOCATE_WEIGHTS
             )
-            location = await brief_session.call(
-                names, endpoint, lookup, verify_reply=self._verify_url
+            location = await call_group(
+                brief_session,
+                self._manifest,
+                lookup.stripe_index,
+                endpoint,
+                lookup,
+                verify_reply=self._verify_url,
             )
         except UnavailableError:
             self._start_bypass(MIN_BYPASS_MS)

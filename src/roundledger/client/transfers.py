@@ -2,7 +2,7 @@
 
 import asyncio
 import copy
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec import structs
@@ -10,6 +10,7 @@ from msgspec import structs
 from roundledger.client.call_schedule import STALL_TIMEOUT_MS, compute_backoff_ms
 from roundledger.client.downloads import MAX_RANGE_BYTES
 from roundledger.client.downloads import Download as Download
+from roundledger.client.groups import GroupTransport, call_group, list_group_names
 from roundledger.client.mirror import MAX_PARALLEL_OBJECTS, MirrorClient
 from roundledger.client.session import Session
 from roundledger.client.shard_mirror import ShardMirror
@@ -29,7 +30,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import WEIGHT_BYTES, DatasetSpec, Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.rpc import Transport
 from roundledger.protocol.takedowns import RemovedChunks, list_range_indexes
 from roundledger.training.aggregation import serialize_weights
 from roundledger.training.dataset import (
@@ -195,12 +196,14 @@ class Downloader:
             await asyncio.sleep(compute_backoff_ms(elapsed_ms) / 1000)
 
     async def _fetch_chunks(self, dataset: PartialDataset, missing_indexes: list[int]) -> None:
-        names = list(map(NodeRole.AGGREGATOR.format_name, range(self.manifest.aggregator_count)))
         chunk_indexes = iter(missing_indexes)
 
         async def fetch_chunks() -> None:
             for chunk_index in chunk_indexes:
-                await fetch_chunk(self.session, names, dataset, chunk_index)
+                nodes = GroupTransport(
+                    self.session, self.manifest, range(self._recipe.stripe_count)
+                )
+                await fetch_chunk(self.session, sorted(nodes.names), dataset, chunk_index, nodes)
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_indexes))
         await run_concurrently(fetch_chunks() for _ in range(worker_count))
@@ -208,17 +211,18 @@ class Downloader:
     async def complete_download(self, download: Download, session: Session | None = None) -> Buffer:
         """Fetch the missing ranges from the mirror or the group. Return the verified object."""
         await self._download_from_mirror(session or self.session, download)
-        group_names = self.manifest.list_group_names(download.request.stripe_index)
         try:
-            return await self._download_from(session or self.session, group_names, download)
+            return await self._download_from(session or self.session, None, download)
         except VerificationError as error:
             mismatch = error
         # The digest does not tell which source sent wrong bytes, so ask each one alone.
         session = Session(self.session.transport, (), self.session.random, retry_timeout_ms=0)
-        for node_name in group_names:
+        for node_name in list_group_names(
+            self.session, self.manifest, download.request.stripe_index
+        ):
             download.ranges = {}
             try:
-                return await self._download_from(session, [node_name], download)
+                return await self._download_from(session, node_name, download)
             except (VerificationError, NotFoundError, UnavailableError):
                 self.session.suspect_node(node_name)
         download.ranges = {}
@@ -272,13 +276,12 @@ class Downloader:
         elif download.endpoint is stripes.GET_DELTA and not download.location:
             lookup = DeltaLookup(*fields, request.digest)
             download.location = await mirror.locate_objects(session, lookup)
-        names = self.manifest.list_group_names(request.stripe_index)
         parts = _list_mirror_parts(download)
         pending = iter(parts)
 
         async def fetch_parts() -> None:
             for span, item in pending:
-                fetch_directly = partial(self._fetch_ranges, session, names, download, span)
+                fetch_directly = partial(self._fetch_ranges, session, None, download, span)
                 if task := await self._start_mirror_part(
                     session, download, span, item, mirror.permits
                 ):
@@ -342,14 +345,17 @@ class Downloader:
         return None
 
     async def _download_from(
-        self, session: Session, node_names: Sequence[str], download: Download
+        self, session: Session, node_name: str | None, download: Download
     ) -> Buffer:
-        await self._fetch_ranges(session, node_names, download, range(download.total_bytes))
+        await self._fetch_ranges(session, node_name, download, range(download.total_bytes))
         return await compute_by_size(download.total_bytes, download.assemble_ranges)
 
     async def _fetch_ranges(
-        self, session: Session, node_names: Sequence[str], download: Download, span: range
+        self, session: Session, node_name: str | None, download: Download, span: range
     ) -> None:
+        """Ask `node_name`, or without one the stripe's group."""
+        call = partial(call_group, session, self.manifest, download.request.stripe_index)
+        call = partial(session.call, [node_name]) if node_name else call
         missing_offsets = download.list_missing(span)
         offsets = iter(missing_offsets)
 
@@ -357,8 +363,7 @@ class Downloader:
             request = download.request
             if byte_count < download.total_bytes:
                 request = structs.replace(request, offset=offset, max_bytes=byte_count)
-            reply = await session.call(
-                node_names,
+            reply: ByteRange = await call(
                 download.endpoint,
                 request,
                 hedge_ms=self._compute_first_hedge_ms(session, download),
@@ -422,7 +427,11 @@ def _verify_length(expected_bytes: int, reply: ByteRange) -> None:
 
 
 async def fetch_chunk(
-    session: Session, node_names: list[str], dataset: PartialDataset, chunk_index: int
+    session: Session,
+    node_names: list[str],
+    dataset: PartialDataset,
+    chunk_index: int,
+    transport: Transport | None = None,
 ) -> None:
     """Add one chunk to `dataset`, from any of the aggregators `node_names`."""
     spec, leaf_index = dataset.locate_chunk(chunk_index)
@@ -431,6 +440,7 @@ async def fetch_chunk(
         stripes.GET_DATASET_CHUNK,
         stripes.DatasetRead(spec.root, leaf_index),
         verify_reply=partial(_add_chunk, dataset, chunk_index),
+        transport=transport,
     )
 
 

@@ -51,7 +51,7 @@ class SlowStorageGuard:
             if any(
                 sum(self._expiry_ms.get(index, 0) > time_ms for index in group)
                 >= compute_majority(len(group))
-                for group in state.manifest.stripe_groups
+                for group in (item.member_indexes for item in state.groups)
             ):
                 self._overload_end_ms = time_ms
         if state.manifest.recipe.stripe_count == 1:

@@ -97,7 +97,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
         for item in (settings.archive, settings.backup_archive, settings.mirror)
     ]
     aggregator = Aggregator(context, settings, dataset, loader, *archives)
-    handler = OptimizerHandler(aggregator.members, files)
+    handler = OptimizerHandler(aggregator.get_member, files)
     aggregator.service.bind(GET_OPTIMIZER, handler.get_optimizer)
     return aggregator
 

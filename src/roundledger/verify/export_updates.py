@@ -11,6 +11,7 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from roundledger.client.groups import call_group
 from roundledger.client.session import Session
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import (
@@ -107,11 +108,12 @@ async def download_ranges(
     rotation: int,
 ) -> None:
     """Write range by range, because a round's updates can be larger than memory."""
-    names = manifest.list_group_names(request.stripe_index)
     for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
         byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
         request = replace(request, offset=offset, max_bytes=byte_count)
-        reply = await session.call(names, endpoint, request, rotation=rotation)
+        reply = await call_group(
+            session, manifest, request.stripe_index, endpoint, request, rotation=rotation
+        )
         if isinstance(reply, WholeObjectRange):
             await asyncio.to_thread(write, reply.whole_data[offset:total_bytes])
             return
@@ -129,8 +131,10 @@ async def fetch_sum(
         UpdatesRead(stripe_index, round_number, request.digest, commit.seal_index, max_bytes=1),
     )
     for rotation in _list_rotations(manifest, commit, stripe_index):
-        probe = await session.call(
-            manifest.list_group_names(stripe_index),
+        probe = await call_group(
+            session,
+            manifest,
+            stripe_index,
             GET_SUM,
             replace(request, max_bytes=1),
             rotation=rotation,

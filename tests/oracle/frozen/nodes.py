@@ -1,5 +1,6 @@
 """The rules of the orders that change the run's nodes or the keys of its replicas."""
 
+from roundledger.protocol.groups import PlaceStripes
 from roundledger.protocol.node_set import KeyChange, NodeSet
 from roundledger.protocol.nodes import (
     AddNode,
@@ -13,6 +14,7 @@ from roundledger.protocol.nodes import (
 from roundledger.protocol.orders import Action, Order, ReplaceReplicaKey
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
+from tests.oracle.frozen.groups import check_placement, holds_stripes, place_stripes
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
 
@@ -32,6 +34,8 @@ def check_node_order(state: LedgerState, action: Action) -> None:
             _check_removal(state, node)
         case ChangeReplicas(voters):
             _check_voters(state.nodes, voters)
+        case PlaceStripes():
+            check_placement(state, action)
 
 
 def apply_node_order(state: LedgerState, order: Signed[Order]) -> None:
@@ -40,10 +44,8 @@ def apply_node_order(state: LedgerState, order: Signed[Order]) -> None:
     if isinstance(order.body.action, KeyChange):
         state.key_replacement_indexes.append(state.log_index)
         state.certificate_link = state.link
-
-
-def holds_stripes(state: LedgerState, aggregator_index: int) -> bool:
-    return any(aggregator_index in group for group in state.manifest.stripe_groups)
+    if isinstance(order.body.action, PlaceStripes):
+        place_stripes(state, order.body.action)
 
 
 def _check_addition(nodes: NodeSet, node: NodeRecord) -> None:
@@ -62,7 +64,9 @@ def _check_removal(state: LedgerState, node: NodeId) -> None:
     if node.name in state.nodes.voter_names:
         raise RejectedCommandError(f"{node.name} still votes")
     if node.role is NodeRole.AGGREGATOR and holds_stripes(state, node.index):
-        raise RejectedCommandError(f"{node.name} still holds stripes")
+        raise RejectedCommandError(
+            f"{node.name} still holds stripes; see `roundledger servers drain`"
+        )
 
 
 def _check_voters(nodes: NodeSet, voters: tuple[ReplicaKey, ...]) -> None:

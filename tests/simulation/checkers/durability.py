@@ -8,6 +8,7 @@ from collections import defaultdict
 from functools import partial
 from typing import NamedTuple
 
+from roundledger.harness.checker.groups import build_initial_groups
 from tests.simulation.checkers import require_condition
 
 
@@ -17,12 +18,26 @@ class Obligation(NamedTuple):
     group_names: list
 
 
+class StripeSources(list):
+    """The names whose copies of a stripe count: its members, and those that await their release."""
+
+    def __init__(self, terms):
+        super().__init__(sorted(terms.sources))
+        self.terms = terms
+        # The obligations that existed when the present move added its member.
+        self.inherited_keys = []
+
+
+def _count_members(group_names):
+    return len(group_names.terms.members if isinstance(group_names, StripeSources) else group_names)
+
+
 class DurabilityChecker:
     def __init__(self, cluster, guard_check):
         self._cluster = cluster
         manifest = cluster.run.manifest
-        stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
-        self._groups = list(stripe_groups)
+        # By stripe index. Each changes in place.
+        self.stripe_groups = list(map(StripeSources, build_initial_groups(manifest.stripe_groups)))
         # Each set of voters of which only a minority may lose data. There are two during a change.
         self.replica_groups = [manifest.list_replica_names()]
         self._guard_check = guard_check
@@ -43,6 +58,23 @@ class DurabilityChecker:
     def watch_disk(self, name):
         check_removal = partial(self._guard_check, self._check_removal, name)
         self._cluster.disks[name].after_removal = check_removal
+
+    def follow_groups(self, groups):
+        """Call this after each entry. A source may be released only for a complete replacement."""
+        for sources, terms in zip(self.stripe_groups, groups, strict=True):
+            previous, sources.terms = sources.terms, terms
+            if terms is previous:
+                continue
+            sources[:] = sorted(terms.sources)
+            own = {key: i for key, i in self._obligations.items() if i.group_names is sources}
+            if terms.members != previous.members:
+                sources.inherited_keys = list(own)
+            if previous.sources - terms.sources:
+                for key in filter(own.__contains__, sources.inherited_keys):
+                    target_obligation = own[key]._replace(group_names=[previous.target])
+                    self._require_majority(target_obligation, self._has_kept)
+                for obligation in own.values():
+                    self._require_majority(obligation, self._has_kept)
 
     def add_obligation(self, key, description, data, group_names):
         self._obligations[key] = obligation = Obligation(description, data, group_names)
@@ -66,8 +98,11 @@ class DurabilityChecker:
         """Return whether the fault model allows the disks of `names` to lose data now."""
         self._degraded_names = set(filter(self.find_missing_data, self._degraded_names))
         degraded_names = self._degraded_names.union(names, self.unreliable_names)
-        groups = *self.replica_groups, *self._groups
-        return all(2 * len(degraded_names & set(group)) < len(group) for group in groups)
+        groups = [(group, len(group)) for group in self.replica_groups] + [
+            ({*terms.holders, *terms.planned}, len(terms.members))
+            for terms in (sources.terms for sources in self.stripe_groups)
+        ]
+        return all(2 * len(degraded_names & set(group)) < size for group, size in groups)
 
     def record_data_loss(self, name):
         """Call this before a fault destroys data. The copies still count as having been made."""
@@ -101,7 +136,8 @@ class DurabilityChecker:
         description, data, group_names = obligation
         holders = [name for name in group_names if has_copy(name, data)]
         has_wrong_copy = bool(self.unreliable_names.intersection(group_names).difference(holders))
-        is_safe = 2 * (len(holders) + has_wrong_copy) > len(group_names) or self._is_archived(data)
+        is_safe = 2 * (len(holders) + has_wrong_copy) > _count_members(group_names)
+        is_safe = is_safe or self._is_archived(data)
         require_condition(is_safe, "P1", "%s is durable only on %s", description, holders)
 
     def _check_removal(self, name, removed_content):

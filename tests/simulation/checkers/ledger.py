@@ -12,6 +12,7 @@ from roundledger.harness.checker.violations import ViolationLog
 from roundledger.harness.decisions import DecisionReader
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.groups import format_aggregator_names
 from tests.simulation.checkers import convert_violation, require_condition, require_equal
 
 # More than this means that reveals draw nothing, and the leader is using up the beacon chain.
@@ -76,6 +77,12 @@ class LedgerChecker:
             "(epoch, final_round, head_round, last_opened_round)",
         )
         require_equal(state.advisories, timeline.advisories, "P4", "the list of advisories")
+        groups = [
+            (tuple(item.member_names), set(format_aggregator_names(item.holder_indexes)))
+            for item in state.groups
+        ]
+        expected_groups = [(item.members, item.holders) for item in model.terms.groups]
+        require_equal(groups, expected_groups, "P1", "the members and holders of the stripes")
         for number, round_ in state.rounds.items():
             attempt = timeline.attempts[number][-1]
             phase = attempt.get_phase(state.log_index)

@@ -7,6 +7,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from roundledger.harness.checker.duties import DutyChecker
+from roundledger.harness.checker.groups import check_wrong_node
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.uploads import STATUS_BY_PHASE
 from roundledger.protocol.api import nodes, participation, stripes
@@ -22,6 +23,7 @@ from roundledger.protocol.replies import (
     RoundClosedError,
     StaleBaseError,
     UnavailableError,
+    WrongNodeError,
 )
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP
@@ -29,6 +31,7 @@ from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import encode_sum
 from roundledger.verify.certificates import verify_certificate
 from tests.simulation.checkers import require_condition, require_equal
+from tests.simulation.checkers.durability import StripeSources
 
 
 class ReplyChecker:
@@ -66,6 +69,9 @@ class ReplyChecker:
                 return
             self._record_holder(node_name, request.header, reply)
         position = getattr(reply, "position", None)
+        if isinstance(reply, WrongNodeError):
+            groups = self._timeline.states[position.log_index].terms.groups
+            check_wrong_node(groups, node_name, request)
         if position is None or isinstance(reply, UnavailableError):
             return
         subject = f"{endpoint.name} at {node_name}"
@@ -149,7 +155,8 @@ class ReplyChecker:
             status, self._find_status(header, log_index), "P2", f"the status of {header.slot}"
         )
         if status is ContributionStatus.STORED:
-            group_names = self._manifest.list_group_names(upload.proof.leaf_index)
+            groups = self._timeline.states[log_index].terms.groups
+            group_names = StripeSources(groups[upload.proof.leaf_index])
             payload = bytes(upload.payload) or self._oracle.get_payload(
                 header, upload.proof.leaf_index
             )

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import structs
 
+from roundledger.client.groups import GroupTransport
 from roundledger.client.reader import Reader
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
@@ -50,10 +51,11 @@ class _UploadForger(TransportWrapper):
     async def send_upload(
         self, description: str, upload: StripeUpload, header: SignedHeader, avoided_name: str = ""
     ) -> None:
-        group_names = self.context.run.manifest.list_group_names(upload.proof.leaf_index)
-        node_names = [name for name in group_names if name != avoided_name] or group_names
+        session, manifest = self.sender.session, self.context.run.manifest
+        group = GroupTransport(session, manifest, [upload.proof.leaf_index])
+        node_names = [name for name in group.names if name != avoided_name] or group.names
         request = structs.replace(upload, header=header, wait_ms=0)
-        await self.sender.send_request(description, UPLOAD_STRIPE, request, node_names)
+        await self.sender.send_request(description, UPLOAD_STRIPE, request, node_names, group)
 
     async def send_conflict(self, upload: StripeUpload, avoided_name: str = "") -> None:
         commitment = hash_bytes("false-commitment", upload.header.body.trace_commitment)

@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
+from roundledger.client.groups import call_group
 from roundledger.client.reader import Reader
 from roundledger.concurrency import retry_until_success
 from roundledger.harness.observer import LedgerObserver
@@ -58,9 +59,7 @@ async def fetch_uploads(
             offset=headers.index(header) * size,
             max_bytes=size,
         )
-        byte_range = await reader.session.call(
-            manifest.list_group_names(index), GET_UPDATES, request
-        )
+        byte_range = await call_group(reader.session, manifest, index, GET_UPDATES, request)
         payloads.append(byte_range.data)
     tree = MerkleTree(list(map(hash_object, payloads)))
     return [

@@ -64,10 +64,14 @@ class LedgerTimeChecker:
         return outages
 
     def _stops_group(self, fault: FaultRecord) -> bool:
-        manifest = self._timeline.run.manifest
-        return any(
-            len(set(names).difference(fault.target_names)) < compute_majority(len(names))
-            for names in map(manifest.list_group_names, range(manifest.recipe.stripe_count))
+        """Faults have no log index, so this must hold whichever moves had happened."""
+        return all(
+            any(
+                len(set(group.members).difference(fault.target_names))
+                < compute_majority(len(group.members))
+                for group in groups
+            )
+            for groups in {state.terms.groups for state in self._timeline.states}
         )
 
 

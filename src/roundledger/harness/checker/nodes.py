@@ -28,7 +28,7 @@ def build_initial_nodes(manifest: Manifest) -> NodeTerms:
 
 
 def change_nodes(nodes: NodeTerms, action: NodeChange | ReplaceReplicaKey) -> NodeTerms | None:
-    """Return None if `action` has no effect. No order removes a holder of stripes."""
+    """Return None if `action` has no effect."""
     keys, learner_keys = nodes.voter_keys, nodes.learner_keys
     match action:
         case ReplaceReplicaKey(index, key) if index in keys and key not in keys.values():

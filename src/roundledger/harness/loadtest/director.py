@@ -10,10 +10,11 @@ from msgspec import structs
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.loadtest.history import FaultRecord
-from roundledger.harness.loadtest.node_faults import NodeFaults, build_target_table
+from roundledger.harness.loadtest.node_faults import LINK_KINDS, NodeFaults, build_target_table
 from roundledger.harness.loadtest.owner_orders import OwnerOrders
 from roundledger.harness.loadtest.plan import LoadPlan
 from roundledger.harness.loadtest.scenario import (
+    MACHINE_CHANGE_KINDS,
     ORDER_KINDS,
     Fault,
     FaultKind,
@@ -25,6 +26,7 @@ from roundledger.harness.loadtest.timeline import Timeline
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.rpc import NodeRole
 
 MIN_STALL_TIMEOUT_SECONDS = 60
 STALL_TIMEOUT_ROUNDS = 10
@@ -37,8 +39,14 @@ def check_targets(scenario: Scenario, node_names: Sequence[str]) -> None:
     group_names = [group.name for group in scenario.participants]
     if reserved_names := node_targets.keys() & group_names:
         raise ConfigurationError(f"the group name {min(reserved_names)!r} is a name for nodes")
+    machine_count = len(NodeRole.REPLICA.select_names(node_names))
+    if any(fault.kind in MACHINE_CHANGE_KINDS for fault in scenario.faults):
+        _check_machine_changes(scenario, machine_count, node_names)
     for index, fault in enumerate(scenario.faults):
         known = [] if fault.kind in ORDER_KINDS else [*node_targets]
+        machine_count += fault.kind is FaultKind.ADD_MACHINE
+        if fault.kind is FaultKind.REMOVE_MACHINE:
+            known = [f"machine-{item}" for item in range(machine_count)]
         if fault.kind in (FaultKind.KILL, FaultKind.PAUSE, FaultKind.REVOKE):
             known += group_names
         if unknown := [target for target in fault.targets if target not in known]:
@@ -47,6 +55,19 @@ def check_targets(scenario: Scenario, node_names: Sequence[str]) -> None:
                 f"faults[{index}] of kind {fault.kind} cannot target {unknown[0]!r}; "
                 + (hint if node_names else "inject faults into a running cluster from outside")
             )
+
+
+def _check_machine_changes(scenario: Scenario, replica_count: int, names: Sequence[str]) -> None:
+    has_links = any(fault.kind in LINK_KINDS for fault in scenario.faults)
+    if has_links or scenario.list_machine_rates() or scenario.lean_rate or not names:
+        raise ConfigurationError(
+            "a scenario that changes machines takes no fault on links, server_bytes_per_second, "
+            "lean_rate or --attach"
+        )
+    if len(NodeRole.AGGREGATOR.select_names(names)) != replica_count:
+        raise ConfigurationError(
+            "a scenario that changes machines needs one aggregator per replica"
+        )
 
 
 class Director:
@@ -112,6 +133,8 @@ class Director:
         await fleet.start_participants(specs)
 
     async def _resolve_nodes(self, fault: Fault) -> list[str]:
+        if fault.kind in MACHINE_CHANGE_KINDS:
+            return []
         targets = [target for target in fault.targets if target not in self._specs_by_group]
         return await self._node_faults.resolve_targets(targets) if self._node_faults else []
 
@@ -137,12 +160,12 @@ class Director:
         specs = [spec for name in group_names for spec in self._specs_by_group[name]]
         indexes, is_pause = {spec.participant_index for spec in specs}, fault.kind == "pause"
 
-        target_names = (*node_names, *group_names) or ("run",)
+        target_names = (*node_names, *group_names) or fault.targets or ("run",)
         record = FaultRecord(fault.kind.value, target_names, time.monotonic(), None)
         self.fault_records[index] = record
         self._report_progress(f"{fault.kind}: {', '.join(record.target_names)}")
         undo = None
-        if fault.kind in ORDER_KINDS:
+        if fault.kind in (*ORDER_KINDS, *MACHINE_CHANGE_KINDS):
             specs = []  # Revoked participants keep running.
             await self._orders.submit_order(fault, indexes)
         elif node_faults:

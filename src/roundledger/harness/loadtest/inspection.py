@@ -11,10 +11,11 @@ from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.groups import StripeGroup
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError, RequestError
-from roundledger.protocol.rpc import Transport
+from roundledger.protocol.rpc import NodeRole, Transport
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.sum_coding import decode_sum
@@ -45,6 +46,7 @@ def list_recovered_targets(faults: Sequence[FaultRecord]) -> list[str]:
 async def find_unrepaired_copies(
     transport: Transport,
     node_names: Iterable[str],
+    groups: Sequence[StripeGroup],
     entries: Sequence[bytes],
     commits: Sequence[CommittedRound],
     export: ExportDirectory,
@@ -66,12 +68,12 @@ async def find_unrepaired_copies(
     async def inspect_node(name: str) -> str | None:
         session = Session(transport, [name], Random(), retry_timeout_ms=REPAIR_TIMEOUT_MS)
         try:
-            if name in manifest.list_replica_names():
+            if name.startswith(NodeRole.REPLICA):
                 stream = Reader(session).follow_entries(1, len(entries))
                 if [entry async for entry in stream] != entries:
                     raise VerificationError("its ledger differs from the recorded one")
-            for stripe_index in range(manifest.recipe.stripe_count):
-                if name in manifest.list_group_names(stripe_index):
+            for stripe_index, group in enumerate(groups):
+                if name in group.member_names:
                     for commit in commits:
                         await inspect_stripe(session, name, commit, stripe_index)
         except (RequestError, VerificationError) as error:

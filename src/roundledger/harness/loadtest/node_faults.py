@@ -49,9 +49,10 @@ def build_target_table(node_names: Sequence[str], leader_index: int) -> dict[str
     for name in node_names:
         table[name] = [name]
         table.setdefault(f"machine-{parse_machine_index(name)}", []).append(name)
-    replica_count = sum(name.startswith("replica") for name in node_names)
-    for offset in range(replica_count):
-        index = (leader_index + offset) % replica_count
+    indexes = sorted(map(parse_machine_index, NodeRole.REPLICA.select_names(node_names)))
+    indexes.sort(key=lambda index: index < leader_index)
+    replica_count = len(indexes)
+    for offset, index in enumerate(indexes):
         role = f"follower-{offset}" if offset else "leader"
         table[role] = table[f"replica-{index}"]
         table[f"{role}-machine"] = table[f"machine-{index}"]
@@ -81,7 +82,8 @@ class NodeFaults:
         self._kill_counts: Counter[str] = Counter()
         names = list(self.cluster.nodes)
         self._conditions = dict.fromkeys(names, MachineConditions())
-        self._change_conditions(names, tracks_unsynced_writes=FaultKind.POWER_LOSS in kinds)
+        self._tracks_unsynced_writes = FaultKind.POWER_LOSS in kinds
+        self._change_conditions(names, tracks_unsynced_writes=self._tracks_unsynced_writes)
 
     async def resolve_targets(self, targets: Sequence[str]) -> list[str]:
         leader_index = 0
@@ -108,17 +110,27 @@ class NodeFaults:
         for name in names:
             await self.cluster.copy_node_data(name, copy_directory / name)
 
+    def add_node(self, name: str) -> None:
+        """Start a node that the owner has added."""
+        self.cluster.add_node(name)
+        self._conditions[name] = MachineConditions()
+        self._change_conditions([name], tracks_unsynced_writes=self._tracks_unsynced_writes)
+
+    def kill_nodes(self, names: Sequence[str]) -> Undo:
+        self._kill_counts.update(names)
+        self.cluster.kill_nodes(*names)
+        return partial(self._restart_nodes, names)
+
     async def inject_fault(self, fault: Fault, names: Sequence[str], copy_directory: Path) -> Undo:
         cluster = self.cluster
         others = [name for name in (*cluster.nodes, CLIENTS) if name not in names]
         outgoing, incoming = itertools.product(names, others), itertools.product(others, names)
         match fault.kind:
             case FaultKind.KILL | FaultKind.WIPE | FaultKind.RESTORE | FaultKind.POWER_LOSS:
-                self._kill_counts.update(names)
-                cluster.kill_nodes(*names)
+                undo = self.kill_nodes(names)
                 for name in names:
                     await self._damage_disk(fault.kind, name, copy_directory)
-                return partial(self._restart_nodes, names)
+                return undo
             case FaultKind.PAUSE:
                 cluster.pause_nodes(*names)
                 return partial(cluster.resume_nodes, *names)

@@ -3,7 +3,8 @@
 import asyncio
 
 from roundledger.client.session import Session
-from roundledger.harness.loadtest.scenario import Fault, FaultKind
+from roundledger.harness.loadtest.machine_changes import MachineChanges
+from roundledger.harness.loadtest.scenario import MACHINE_CHANGE_KINDS, Fault, FaultKind
 from roundledger.owner.signing import Owner
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -13,7 +14,8 @@ from roundledger.protocol.identifiers import (
 
 
 class OwnerOrders:
-    def __init__(self, owner: Owner, session: Session) -> None:
+    def __init__(self, owner: Owner, session: Session, machines: MachineChanges | None) -> None:
+        self._machines = machines
         self._owner = owner
         self._session = session
         # The ledger refuses an order that a later one has overtaken.
@@ -22,6 +24,10 @@ class OwnerOrders:
     async def submit_order(
         self, fault: Fault, participant_indexes: set[ParticipantIndex], *, is_undo: bool = False
     ) -> None:
+        if self._machines and fault.kind in MACHINE_CHANGE_KINDS:
+            async with self._lock:
+                await self._machines.change_machines(fault)
+            return
         indexes, owner = tuple(sorted(participant_indexes)), self._owner
         action: orders.Action
         if fault.audits:

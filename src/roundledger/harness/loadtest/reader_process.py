@@ -40,6 +40,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.replies import RequestError
 
 LATENCIES_DIRECTORY = "latencies"
@@ -188,11 +189,14 @@ async def _wait_for_round(reader: Reader, round_number: int) -> None:
 async def _run_readers(directory: Path, process_index: int, process_count: int) -> None:
     plan, log = read_plan(directory), CallLog(directory)
     trust = ServerTrust(plan.manifest.owner_key, plan.system_roots)
+    run_id = compute_run_id(plan.manifest)
     latencies: list[ReadLatency] = []
 
     @asynccontextmanager
     async def open_session(name: str, rate: float | None = None) -> AsyncIterator[Session]:
-        async with HttpTransport(plan.node_urls, trust, download_bytes_per_second=rate) as inner:
+        async with HttpTransport(
+            plan.node_urls, trust, run_id=run_id, download_bytes_per_second=rate
+        ) as inner:
             transport, random = RecordingTransport(inner, log, name), plan.create_random(name)
             yield Session(transport, plan.manifest.list_replica_names(), random)
 

@@ -22,6 +22,7 @@ from roundledger.harness.loadtest import history, participant_process
 from roundledger.harness.loadtest.director import Director, check_targets
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, write_records
 from roundledger.harness.loadtest.inspection import find_unrepaired_copies, list_recovered_targets
+from roundledger.harness.loadtest.machine_changes import MachineChanges
 from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.owner_orders import OwnerOrders
 from roundledger.harness.loadtest.plan import PLAN_FILE, LoadPlan, ParticipantPlan
@@ -154,7 +155,11 @@ class _LoadTest:
         self._report_progress = report_progress
         self._history = owner.directory.path / HISTORY_DIRECTORY
         self._log = CallLog(self._history)
-        self._orders = OwnerOrders(owner, self._create_session("owner", FINAL_READ_TIMEOUT_MS))
+        session = self._create_session("owner", FINAL_READ_TIMEOUT_MS)
+        self._machines = (
+            MachineChanges(owner, session, node_faults, report_progress) if node_faults else None
+        )
+        self._orders = OwnerOrders(owner, session, self._machines)
         self._specs_by_group = _invite_groups(scenario, owner)
         first_index = self._specs_by_group[scenario.participants[0].name][0].participant_index
         urls = owner.directory.read_urls()
@@ -172,7 +177,8 @@ class _LoadTest:
 
     async def run(self, reader_cores: Sequence[int]) -> Observations:
         fault_records = await self._run_clients(reader_cores)
-        faults, observer = tuple(fault_records.values()), self._observer
+        crash_records = self._machines.crash_records if self._machines else []
+        faults, observer = (*fault_records.values(), *crash_records), self._observer
         self._report_progress("exporting the run and inspecting the nodes")
         observer.reader.session.retry_timeout_ms = FINAL_READ_TIMEOUT_MS
         fakes_finalized = await observer.count_finalized(self._fake_headers)
@@ -259,10 +265,14 @@ class _LoadTest:
         entries = await _read_ledger(Reader(session), find_highest_index(self._history))
         write_records(self._history / history.LEDGER_FILE, entries)
         # Faults from outside may have hit any node.
+        state = self._observer.state
         node_names = list_recovered_targets(faults) if self._node_faults else self._plan.node_urls
+        if state.nodes.orders:
+            node_names = state.nodes.list_names()
         problems = await find_unrepaired_copies(
             self._transport,
             node_names,
+            state.groups,
             entries,
             [final_round.commit for final_round in self._observer.final_rounds],
             ExportDirectory(export_path, self._run),

@@ -7,6 +7,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.entries import Command
+from roundledger.protocol.groups import MoveProgress
 from roundledger.protocol.identifiers import LogIndexField
 from roundledger.protocol.rpc import Endpoint
 
@@ -31,6 +32,8 @@ class StripeReport(Message, frozen=True):
     is_rebuilding: bool = False
     # The `hash_signature_check` of each of those headers that this aggregator has verified itself.
     check_digests: tuple[Digest, ...] = ()
+    # Set by the target of a move.
+    move_progress: MoveProgress | None = None
 
 
 class DiskReservation(Message, frozen=True):

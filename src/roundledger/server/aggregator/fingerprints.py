@@ -19,10 +19,12 @@ from roundledger.protocol.api.fingerprints import (
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.groups import Move
+from roundledger.protocol.replies import NotFoundError, UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Service
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, convert_storage_errors
 from roundledger.server.node import NodeContext
@@ -47,57 +49,77 @@ class FingerprintStore:
         self, context: NodeContext, settings: AggregatorSettings, ledger: LedgerView
     ) -> None:
         self._context = context
-        self._timeout_ms = settings.peer_timeout_ms
+        self._peers = PeerGroup(context, ledger, FINGERPRINT_STRIPE, settings.peer_timeout_ms)
+        # The move that was this node's when it last copied the records of a quorum.
+        self._copied_move: Move | None = None
         self._ledger = ledger
         # Of the intact files. None until they have been read.
         self._digests: set[Digest] | None = None
         self._lock = asyncio.Lock()
 
     def bind_endpoints(self, service: Service) -> None:
-        service.bind(STORE_FINGERPRINTS, self._handle_store, max_request_bytes=MAX_SEALED_BYTES)
+        service.bind(
+            STORE_FINGERPRINTS, self._handle_owner_store, max_request_bytes=MAX_SEALED_BYTES
+        )
         service.bind(READ_FINGERPRINTS, self._handle_owner_read)
         service.bind(COPY_FINGERPRINTS, self._handle_read)
 
     async def run(self) -> None:
         """The owner reaches only a majority, and a replaced member starts without any record."""
-        names = self._context.run.manifest.list_group_names(FINGERPRINT_STRIPE)
-        own_name = NodeRole.AGGREGATOR.format_name(self._context.node_index)
-        while own_name in names:
-            if self._ledger.state.exclusions:
-                for name in names:
-                    if name != own_name:
-                        await self._copy_records(name)
+        while True:
+            if self._peers.is_member and self._ledger.state.exclusions:
+                with suppress(UnavailableError):
+                    await self.copy_records()
             await asyncio.sleep(COPY_INTERVAL_MS / 1000)
 
-    async def _copy_records(self, node_name: str) -> None:
+    async def copy_records(self) -> None:
+        """Raise `UnavailableError` unless this disk then has every record that a quorum had."""
+        peers, move = self._peers, self._peers.own_move
+        peers.require_conclusive([name for name in peers.peer_names if await self._copy_from(name)])
+        self._copied_move = move
+
+    async def _copy_from(self, node_name: str) -> bool:
         async def read_peer(digest: Digest | None) -> FingerprintsReply:
             request = FingerprintsRead(digest=digest)
-            return await self._context.transport.call(
-                node_name, COPY_FINGERPRINTS, request, timeout_ms=self._timeout_ms
-            )
+            return await self._peers.call(node_name, COPY_FINGERPRINTS, request)
 
         try:
             for digest in (await read_peer(None)).digests:
                 if digest not in await self._load_digests():
                     with suppress(NotFoundError):
                         if sealed := (await read_peer(digest)).sealed:
-                            await self._handle_store(StoreFingerprintsRequest(sealed))
+                            await self._store_record(sealed)
         except RECOVERABLE_ERRORS as error:
             logger.debug("cannot copy the fingerprints of %s: %s", node_name, error)
+            return False
+        return True
 
-    async def _handle_store(self, request: StoreFingerprintsRequest) -> Empty:
-        digest = self._verify_record(request.sealed)
+    async def _handle_owner_store(self, request: StoreFingerprintsRequest) -> Empty:
+        """The target of a later move then finds the record on a quorum."""
+        await self._store_record(request.sealed)
+        await self._require_membership()
+        return Empty()
+
+    async def _store_record(self, sealed: Signed[SealedFingerprints]) -> None:
+        digest = self._verify_record(sealed)
         digests = await self._load_digests()
         if digest not in digests:
             # A cancelled request must not release the lock while its thread still writes.
-            await asyncio.shield(self._write_record(digest, request.sealed))
+            await asyncio.shield(self._write_record(digest, sealed))
             digests.add(digest)
-        return Empty()
 
     async def _handle_owner_read(self, request: ReadFingerprintsRequest) -> FingerprintsReply:
         run = self._context.run
         read = verify_signature(run.run_id, request.read, run.manifest.owner_key)
+        await self._require_membership()
+        if self._peers.own_move not in (None, self._copied_move):
+            await self.copy_records()
         return await self._handle_read(read)
+
+    async def _require_membership(self) -> None:
+        await self._ledger.synchronize()
+        if not self._peers.is_member:
+            raise WrongNodeError(f"{self._peers.own_name} is no member of stripe 0's group")
 
     async def _handle_read(self, read: FingerprintsRead) -> FingerprintsReply:
         digests = await self._load_digests()

@@ -1,20 +1,26 @@
 """The components through which an aggregator is a member of one stripe's group."""
 
 import asyncio
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from typing import cast
 
+from roundledger.protocol.api.fingerprints import FINGERPRINT_STRIPE
 from roundledger.protocol.api.nodes import StripeReport
 from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.groups import Move, MoveId, MoveProgress
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.screening import StatisticsProvider
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.fingerprints import FingerprintStore
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.pending import PendingUpdates
 from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ingest.uploads import UploadHandler
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.member_scope import ClosableDisk, ClosableProblems
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
@@ -38,6 +44,7 @@ from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import BACKGROUND_PAUSE_MS, ChangeSignal
 from roundledger.server.node import NodeContext
+from roundledger.storage.disk import Disk
 from roundledger.training.aggregation import InitialStripeSource
 
 # These limits apply to the whole process, and leave worker threads free for the open round.
@@ -51,13 +58,17 @@ class SharedComponents:
 
     context: NodeContext
     ledger: LedgerView
+    # Those of the present members. `pacer` and `space` share the list.
+    stripes: list[Stripe]
     detector: EquivocationDetector
+    fingerprints: FingerprintStore
     backlog: WriteBacklog
     pacer: BulkPacer
     space: DiskSpace
     archive: ArchiveClient | None
     backup_archive: ArchiveClient | None
     load_initial_weights: InitialStripeSource
+    has_added_data: Callable[[], bool]
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal = field(default_factory=ChangeSignal)
     read_permits: asyncio.Semaphore = field(
@@ -80,10 +91,15 @@ class SharedComponents:
 
 class GroupMember:
     def __init__(self, stripe: Stripe, shared: SharedComponents) -> None:
-        context, ledger, pacer = shared.context, shared.ledger, shared.pacer
+        ledger, pacer = shared.ledger, shared.pacer
+        self._disk = ClosableDisk(shared.context.disk)
+        self.problems = ClosableProblems(shared.context.problems)
+        context = replace(shared.context, disk=cast(Disk, self._disk), problems=self.problems)
         self.stripe = stripe
         self._shared = shared
-        self.peers = peers = PeerGroup(context, stripe.index, stripe.settings.peer_timeout_ms)
+        self.peers = peers = PeerGroup(
+            context, ledger, stripe.index, stripe.settings.peer_timeout_ms
+        )
 
         self.store = store = StripeStore(
             stripe, ledger, context.disk, shared.space, shared.archive, shared.backup_archive
@@ -107,6 +123,7 @@ class GroupMember:
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
         self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
         loader = shared.load_initial_weights
+        self._initial_files = loader if isinstance(loader, InitialStateFiles) else None
         self.maintenance = Maintenance(
             StripeParts(
                 context,
@@ -118,7 +135,7 @@ class GroupMember:
                 deriver,
                 self._restorer,
                 guard,
-                loader if isinstance(loader, InitialStateFiles) else None,
+                self._initial_files,
                 shared.state_copy_lock,
             )
         )
@@ -137,6 +154,19 @@ class GroupMember:
             shared.archive_permits,
         )
         self.group = GroupHandler(store, states, weights)
+        # The phase of a move in which `_check_other_files` last succeeded.
+        self._checked_move: Move | None = None
+        shared.stripes.append(stripe)
+        shared.space.snapshot_reservations.append(states.count_reserved_bytes)
+
+    async def close(self) -> None:
+        """Call this once `run` has ended."""
+        self._shared.stripes.remove(self.stripe)
+        self._shared.space.snapshot_reservations.remove(self.states.count_reserved_bytes)
+        self.replicator.fail_writes()
+        self.pending.close()
+        self.problems.close()
+        await self._disk.close()
 
     async def recover(self) -> None:
         """Index the disk. Raise `LedgerContradictionError` if it belongs to another history."""
@@ -160,6 +190,7 @@ class GroupMember:
             self._repairer.reconcile_uncopied_rounds,
             self._final_state.reconcile,
             AbandonedUploadCollector(store, self.pending).reconcile,
+            self._check_other_files,
         ]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.maintenance.run())
@@ -215,6 +246,7 @@ class GroupMember:
             seal_results,
             held_seal_indexes,
             self.deriver.is_rebuilding,
+            move_progress=self._measure_move(),
         )
 
     def collect_metrics(self) -> dict[str, int]:
@@ -233,6 +265,35 @@ class GroupMember:
             "reexecuted_updates_total": self._restorer.reexecuted_count,
             "rebuild_deltas_total": self.weights.applied_delta_count,
         }
+
+    def _measure_move(self) -> MoveProgress | None:
+        """A short disk omits parities and backups, so it is never complete."""
+        if (move := self.peers.own_move) is None:
+            return None
+        numbers, last_round = self.maintenance.list_incomplete_rounds(), move.required_round
+        unlisted_count = max(0, last_round - self.store.catalog.listed_round)
+        parts = {
+            "disk space": self._shared.space.can_open_round(),
+            "the head's weights": self.is_ready(),
+            "a final checkpoint": self._final_state.can_roll_back(),
+            "an added dataset": self._shared.has_added_data(),
+            "the initial state or the hashes of excluded data": self._checked_move == move,
+        }
+        return MoveProgress(
+            MoveId(log_index=move.log_index, stripe_index=self.stripe.index),
+            unlisted_count + sum(number <= last_round for number in numbers),
+            next((name for name, is_present in parts.items() if not is_present), ""),
+        )
+
+    async def _check_other_files(self) -> None:
+        """The target of a move needs these too. A failed read starts the file's repair."""
+        if (move := self.peers.own_move) not in (None, self._checked_move):
+            if files := self._initial_files:
+                for file in files.list_files(self.stripe.index):
+                    await asyncio.to_thread(files.read_verified, file)
+            if self.stripe.index == FINGERPRINT_STRIPE:
+                await self._shared.fingerprints.copy_records()
+            self._checked_move = move
 
     async def _notify_reporter(self) -> None:
         self._shared.reportable.notify()

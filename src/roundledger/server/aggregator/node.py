@@ -9,16 +9,16 @@ from dataclasses import replace
 from functools import partial
 from typing import NoReturn
 
-from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.mirror import LOCATE_DELTA, LOCATE_WEIGHTS
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.derive.screening import Screener
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
 from roundledger.server.aggregator.fingerprints import FingerprintStore
+from roundledger.server.aggregator.holdings import StripeHoldings
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.header_spool import HeaderSpool
@@ -46,6 +46,7 @@ from roundledger.server.node import NodeContext
 from roundledger.server.probed_disk import create_probed_disk
 from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import InitialStripeSource
+from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.warmup import load_aggregation_kernels
@@ -79,36 +80,33 @@ class Aggregator:
         self.ledger = ledger = LedgerView(context)
         ledger.defer_first_anchor()
         self._dataset = DatasetService(context, settings, ledger, dataset)
-        self._fingerprints = FingerprintStore(context, settings, ledger)
-        stripe_indexes = [
-            index
-            for index, group in enumerate(manifest.stripe_groups)
-            if context.node_index in group
-        ]
-        held_stripes = [
-            Stripe(manifest, settings, index, len(stripe_indexes)) for index in stripe_indexes
-        ]
+        held_stripes: list[Stripe] = []
         self._shared = shared = SharedComponents(
             context,
             ledger,
+            held_stripes,
             EquivocationDetector(context, settings, ledger),
-            WriteBacklog(len(held_stripes)),
+            FingerprintStore(context, settings, ledger),
+            WriteBacklog(stripe_count=1),
             BulkPacer(ledger, held_stripes, context.core_count),
             DiskSpace(context, ledger, held_stripes, settings.min_free_bytes),
             ArchiveClient(context, archive) if archive else None,
             ArchiveClient(context, backup_archive, "backup_archive") if backup_archive else None,
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
+            self._dataset.has_added_data,
         )
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
-        # By stripe index.
-        self.members = {stripe.index: GroupMember(stripe, shared) for stripe in held_stripes}
-        self.mirror = MirrorService(shared, self.members, mirror, settings.mirror)
+        self._holdings = StripeHoldings(shared, settings)
+        # By stripe index. It is empty until the node has caught up, and changes when a copy moves.
+        self.members = self._holdings.members
+        self.get_member = self._holdings.get_member
+        self.mirror = MirrorService(shared, mirror, settings.mirror)
         self._reporter = Reporter(
-            shared, settings, list(self.members.values()), self._dataset.awaits_exclusion
+            shared, settings, self.members.values(), self._dataset.awaits_exclusion
         )
         self.service = Service(lambda: ledger.state.position, ledger.get_applied_index)
         self._bind_endpoints()
-        self._fingerprints.bind_endpoints(self.service)
+        shared.fingerprints.bind_endpoints(self.service)
 
     @property
     def state(self) -> LedgerState:
@@ -126,19 +124,20 @@ class Aggregator:
             self._is_started = True
             tasks.create_task(detector.run())
             tasks.create_task(self._dataset.run())
-            tasks.create_task(self._fingerprints.run())
+            tasks.create_task(self._shared.fingerprints.run())
             tasks.create_task(self._spool.run_after_catch_up(self._settings.retry_interval_ms))
             tasks.create_task(self._reporter.run())
-            for member in self.members.values():
-                tasks.create_task(member.run())
-            tasks.create_task(self.mirror.run())
-            if first := self.members.get(0):
-                screener = Screener(
-                    self._context, first.store, self._shared.pacer, self._get_statistics
-                )
-                retry_ms = self._settings.retry_interval_ms
-                tasks.create_task(first.store.changes.run_reconciler(screener.reconcile, retry_ms))
+            tasks.create_task(self._holdings.run(self._run_member))
             await self._forward_ledger_changes()
+
+    async def _run_member(self, member: GroupMember) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(member.run())
+            tasks.create_task(self.mirror.run_publisher(member))
+            if member.stripe.index == 0:
+                store, retry_ms = member.store, self._settings.retry_interval_ms
+                screener = Screener(self._context, store, self._shared.pacer, self._get_statistics)
+                tasks.create_task(store.changes.run_reconciler(screener.reconcile, retry_ms))
 
     async def _forward_ledger_changes(self) -> NoReturn:
         are_routine: list[bool] = []
@@ -150,23 +149,27 @@ class Aggregator:
             await self.ledger.wait_for_change()
             is_routine = bool(are_routine) and all(are_routine)
             are_routine.clear()
+            self._holdings.observe_ledger()
             for changes in (member.store.changes for member in self.members.values()):
                 (changes.notify_routine if is_routine else changes.notify)()
 
     def is_ready(self) -> bool:
         is_following = self._is_started and self.ledger.is_current
-        return is_following and all(member.is_ready() for member in self.members.values())
+        members = (member for member in self.members.values() if member.peers.is_member)
+        return is_following and all(member.is_ready() for member in members)
 
     def collect_metrics(self) -> dict[str, float]:
         totals = Counter(
             log_index=self.ledger.state.log_index,
             disk_free_bytes=self._shared.space.free_bytes,
             disk_required_bytes=self._shared.space.count_required_bytes(),
+            held_stripes=len(self.members),
+            incomplete_final_rounds=0,
             evidence_headers=self._shared.detector.count_headers(),
         )
         for member in self.members.values():
             totals.update(member.collect_metrics())
-        if not (self._is_started and self.ledger.is_current):
+        if not (self._is_started and self.ledger.is_current and self._holdings.has_all_members()):
             # A node that does not know the ledger's rounds cannot say that it has them.
             totals["incomplete_final_rounds"] = max(1, totals["incomplete_final_rounds"])
         if not self._is_started:
@@ -185,7 +188,7 @@ class Aggregator:
                 await asyncio.to_thread(check_format, self._context.disk)
                 await self._spool.recover()
                 await self.ledger.synchronize()
-                await run_concurrently(member.recover() for member in self.members.values())
+                await self._holdings.recover()
                 self.ledger.confirm_ledger()
                 await self._shared.detector.recover()
                 await self._shared.space.measure_disk()
@@ -197,8 +200,8 @@ class Aggregator:
             await asyncio.sleep(self._settings.retry_interval_ms / 1000)
 
     def _bind_endpoints(self) -> None:
-        bind, member = self._bind_handler, self._get_member
-        bind(stripes.UPLOAD_STRIPE, lambda r: member(r.proof.leaf_index).uploads.handle_upload(r))
+        bind, member = self._bind_handler, self.get_member
+        bind(stripes.UPLOAD_STRIPE, self._handle_upload)
         bind(stripes.GET_WEIGHTS, lambda r: member(r.stripe_index).downloads.get_weights(r))
         bind(stripes.GET_DELTA, self._get_delta)
         bind(LOCATE_DELTA, lambda r: self.mirror.locate_delta(member(r.stripe_index), r))
@@ -237,7 +240,7 @@ class Aggregator:
                 logger.debug("%s failed: %s", endpoint.name, error)
                 is_repairing = False
                 if isinstance(request, stripes.ObjectRead | stripes.UpdatesRead):
-                    member = self._get_member(request.stripe_index)
+                    member = self.get_member(request.stripe_index)
                     is_repairing = member.request_repair(request.round_number)
                 raise UnavailableError(
                     "this aggregator's copy is missing or damaged, and awaits repair",
@@ -245,8 +248,9 @@ class Aggregator:
                     is_repairing=is_repairing,
                 ) from error
 
-        payload_sizes = [member.stripe.payload_bytes for member in self.members.values()]
-        max_bytes = max(payload_sizes, default=0) + UPLOAD_OVERHEAD_BYTES
+        recipe = self._context.run.manifest.recipe
+        payload_sizes = (get_update_bytes(recipe, index) for index in range(recipe.stripe_count))
+        max_bytes = max(payload_sizes) + UPLOAD_OVERHEAD_BYTES
         self.service.bind(
             endpoint,
             handle_request,
@@ -254,18 +258,17 @@ class Aggregator:
             wait_for_capacity=self._shared.backlog.wait_for_capacity,
         )
 
-    def _get_member(self, stripe_index: int) -> GroupMember:
-        if (member := self.members.get(stripe_index)) is None:
-            raise InvalidRequestError(
-                f"aggregator {self._context.node_index} does not hold stripe_index={stripe_index}"
-            )
-        return member
+    async def _handle_upload(self, upload: stripes.StripeUpload) -> stripes.UploadReply:
+        member = self.get_member(index := upload.proof.leaf_index)
+        if not member.peers.is_member:
+            raise WrongNodeError(f"{member.peers.own_name} is no member of stripe {index}'s group")
+        return await member.uploads.handle_upload(upload)
 
     async def _get_delta(self, request: stripes.ObjectRead) -> stripes.ByteRange:
-        member = self._get_member(request.stripe_index)
+        member = self.get_member(request.stripe_index)
         reply = await member.downloads.get_delta(request)
         self.mirror.record_download(member, request.round_number, len(reply.data))
         return reply
 
     async def _get_statistics(self, request: StatisticsRequest) -> StatisticsReply:
-        return await self._get_member(request.stripe_index).statistics.get_statistics(request)
+        return await self.get_member(request.stripe_index).statistics.get_statistics(request)

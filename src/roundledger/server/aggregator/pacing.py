@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
+from functools import cached_property
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
@@ -24,22 +25,31 @@ MAX_DERIVATION_THREAD_COUNT = 16
 
 class BulkPacer:
     def __init__(self, ledger: LedgerView, stripes: Sequence[Stripe], core_count: int) -> None:
+        """`stripes` changes when a copy moves."""
         self._ledger = ledger
-        manifest = ledger.state.manifest
-        # The replicas distribute the delta of a small model.
-        self._served_bytes_per_host = sum(
-            stripe.delta_bytes / len(manifest.stripe_groups[stripe.index])
-            for stripe in stripes
-            if manifest.recipe.parameter_count > MAX_ATTACHED_PARAMETER_COUNT
-        )
+        self._stripes = stripes
         self._transfer_count = self._urgent_count = 0
         self._urgent_end_ms = -math.inf
         # The event loop needs no core of its own, because it is idle between a seal and its commit.
         self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
-        # Summing a round again takes the memory of one more sum, beside that of the open round.
-        self.resum_permits = asyncio.Semaphore(max(1, len(stripes) // 2))
         self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
+
+    @cached_property
+    def resum_permits(self) -> asyncio.Semaphore:
+        """Summing a round again takes the memory of one more sum, beside that of the open round."""
+        return asyncio.Semaphore(max(1, len(self._stripes) // 2))
+
+    @property
+    def _served_bytes_per_host(self) -> float:
+        """The replicas distribute the delta of a small model."""
+        state = self._ledger.state
+        if state.manifest.recipe.parameter_count <= MAX_ATTACHED_PARAMETER_COUNT:
+            return 0
+        return sum(
+            stripe.delta_bytes / len(state.groups[stripe.index].member_indexes)
+            for stripe in self._stripes
+        )
 
     @property
     def max_delay_ms(self) -> int:

@@ -1,7 +1,7 @@
 """Calls to the other members of a stripe's group."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -11,13 +11,15 @@ from roundledger.network.node_health import NodeHealth
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.groups import Move, StripeGroup, format_aggregator_names
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
+from roundledger.protocol.rpc import Endpoint, NodeRole, Priority, ReplyT, RequestT, call_priority
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT, FETCH_UPDATES, FetchRequest
+from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.verified import select_verified_updates
 from roundledger.server.aggregator.stripe import MAX_TRANSFER_BYTES, Stripe
@@ -32,16 +34,56 @@ SUSPICION_MS = 30_000
 
 
 class PeerGroup:
-    def __init__(self, context: NodeContext, stripe_index: int, timeout_ms: int) -> None:
+    """Its lists follow the ledger, so they can change at any await."""
+
+    def __init__(
+        self, context: NodeContext, ledger: LedgerView, stripe_index: int, timeout_ms: int
+    ) -> None:
         self._transport = context.transport
         self.is_receiving = context.is_receiving
+        self._ledger = ledger
         self._stripe_index = stripe_index
         self._timeout_ms = timeout_ms
         self._health = NodeHealth(SUSPICION_MS)
+        self._own_index = context.node_index
         self.own_name = NodeRole.AGGREGATOR.format_name(context.node_index)
-        self.member_names = context.run.manifest.list_group_names(stripe_index)
-        self.peer_names = [name for name in self.member_names if name != self.own_name]
-        self.majority = compute_majority(len(self.member_names))
+
+    @property
+    def group(self) -> StripeGroup:
+        return self._ledger.state.groups[self._stripe_index]
+
+    @property
+    def member_names(self) -> list[str]:
+        return self.group.member_names
+
+    @property
+    def peer_names(self) -> list[str]:
+        """The sources of repair, which include the former members that await their release."""
+        return format_aggregator_names(i for i in self.group.source_indexes if i != self._own_index)
+
+    @property
+    def majority(self) -> int:
+        return compute_majority(len(self.group.member_indexes))
+
+    @property
+    def is_member(self) -> bool:
+        return self._own_index in self.group.member_indexes
+
+    @property
+    def own_move(self) -> Move | None:
+        """The move whose target this node is."""
+        return self.group.move if self.group.target_index == self._own_index else None
+
+    def is_conclusive(self, answered_names: Collection[str]) -> bool:
+        """Return whether this node and these peers include one of every quorum that may count."""
+        silent_count = sum(name not in answered_names for name in self.peer_names)
+        return silent_count <= len(self.group.member_indexes) - self.majority
+
+    def require_conclusive(self, answered_names: Collection[str]) -> None:
+        if not self.is_conclusive(answered_names):
+            raise UnavailableError(
+                f"only {len(answered_names)} other members of the group answered"
+            )
 
     def rotate_members(self, offset: int) -> list[str]:
         """Return the members in an order that all nodes agree on, to spread a duty over them."""
@@ -53,7 +95,8 @@ class PeerGroup:
         return self.peer_names[offset:] + self.peer_names[:offset]
 
     def get_rank(self, offset: int) -> int:
-        return self.rotate_members(offset).index(self.own_name)
+        """A node that is no member comes after all members."""
+        return [*self.rotate_members(offset), self.own_name].index(self.own_name)
 
     def is_suspected(self, name: str) -> bool:
         return self._health.is_suspected(name, get_monotonic_ms())
@@ -70,6 +113,8 @@ class PeerGroup:
         work_ms: int = 0,
     ) -> ReplyT:
         """Call one member, allowing it `work_ms` beyond the usual timeout."""
+        # No round waits for a node that is no member.
+        token = call_priority.set(call_priority.get() if self.is_member else Priority.BULK)
         try:
             reply = await self._transport.call(
                 name, endpoint, request, timeout_ms=self._timeout_ms + work_ms
@@ -77,6 +122,8 @@ class PeerGroup:
         except UnavailableError:
             self._health.suspect_node(name, get_monotonic_ms())
             raise
+        finally:
+            call_priority.reset(token)
         self._health.clear_node(name)
         return reply
 
@@ -99,16 +146,15 @@ class PeerGroup:
         self, attempt: Callable[[str], Awaitable[ValueT | None]]
     ) -> ValueT | None:
         """Return the first true result of a peer, or None if a majority of the group has none."""
-        answer_count = 1
+        answered_names: list[str] = []
         for name in self.sort_by_health(self.peer_names):
-            if answer_count >= self.majority and self.is_suspected(name):
+            if self.is_conclusive(answered_names) and self.is_suspected(name):
                 break
             with suppress(RequestError):
                 if value := await attempt(name):
                     return value
-                answer_count += 1
-        if answer_count < self.majority:
-            raise UnavailableError(f"only {answer_count} members of the group answered")
+                answered_names.append(name)
+        self.require_conclusive(answered_names)
         return None
 
     async def fetch_updates(

@@ -41,6 +41,10 @@ class StripeCommit(Record, frozen=True):
         return sum(first != second for first, second in pairs) > 1
 
 
+def format_stripe_directory(stripe_index: int) -> str:
+    return f"stripe-{stripe_index}"
+
+
 def split_buffer(data: Buffer, part_bytes: int) -> list[memoryview]:
     view = memoryview(data)
     return [view[start : start + part_bytes] for start in range(0, len(view), part_bytes)]
@@ -54,14 +58,14 @@ class Stripe(StripeSizes):
         self.index = index
         self.recipe = manifest.recipe
         self.settings = settings
-        self.directory = f"stripe-{index}"
+        self.directory = format_stripe_directory(index)
         # The number of payloads that are read or sent at a time.
         self.batch_count = max(1, min(MAX_BATCH_COUNT, MAX_TRANSFER_BYTES // self.payload_bytes))
         # Adding a batch reads and writes all totals, however sparse its payloads are. Such a batch
         # therefore has up to one byte per parameter.
         self.sparse_batch_count = min(MAX_BATCH_COUNT, self.parameter_count // self.payload_bytes)
         self.sum_batch_count = max(self.batch_count, self.sparse_batch_count)
-        # The number of stripes that share this process.
+        # The number of stripes that share this process, or were planned to when this one started.
         self.held_stripe_count = held_stripe_count
         self.cache_bytes = settings.cache_bytes // (CACHE_COUNT * held_stripe_count)
         # Such a stripe keeps no earlier state for rollbacks, so each step changes it in place.

@@ -1,12 +1,13 @@
 """What one node's probes have shown of the others, and the problems that follow from it."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from statistics import median_low
 
 from roundledger.protocol.api.health import Health, Problem
-from roundledger.protocol.manifest import Manifest, compute_majority
+from roundledger.protocol.groups import StripeGroup
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.rpc import NodeRole
 
 # This many restarts within the window are a crash loop, until a process has stayed up.
@@ -83,7 +84,7 @@ class NodeObservations:
         return tuple(sorted(name for name, node in self._nodes.items() if node.failure))
 
     def iterate_problems(
-        self, node_name: str, manifest: Manifest, now_ms: int
+        self, node_name: str, groups: Sequence[StripeGroup], now_ms: int
     ) -> Iterator[Problem]:
         """Yield causes before their effects. Only the node's own problems have a duration."""
         if (node := self._nodes.get(node_name)) is None:
@@ -97,7 +98,7 @@ class NodeObservations:
             yield Problem("unreachable", f"its peer port does not answer: {cause}", 0, True)
             return
         yield from node.health.problems
-        if problem := self._find_cut_off(node_name, node.health, manifest, now_ms):
+        if problem := self._find_cut_off(node_name, node.health, groups, now_ms):
             yield problem
         if node.url_failure_count >= MIN_URL_FAILURE_COUNT:
             message = f"neither clients nor replicas reach it at its URL: {node.url_failure}"
@@ -114,10 +115,10 @@ class NodeObservations:
         return [name for name in names if name in self._nodes and not self._nodes[name].failure]
 
     def _find_cut_off(
-        self, node_name: str, health: Health, manifest: Manifest, now_ms: int
+        self, node_name: str, health: Health, groups: Sequence[StripeGroup], now_ms: int
     ) -> Problem | None:
         lost_names = self._list_lost_peers(self._nodes[node_name])
-        is_disabling = bool(lost_names) and _lacks_group(health, manifest)
+        is_disabling = bool(lost_names) and _lacks_group(health, groups)
 
         def is_at_fault(peer_name: str) -> bool:
             return not self._is_likelier_cause(peer_name, node_name, now_ms)
@@ -175,10 +176,9 @@ def _is_crash_looping(node: _Observation, now_ms: int) -> bool:
     )
 
 
-def _lacks_group(health: Health, manifest: Manifest) -> bool:
+def _lacks_group(health: Health, groups: Sequence[StripeGroup]) -> bool:
     """An aggregator needs a majority of each of its groups, and a referee one member of all."""
-    for stripe_index in range(len(manifest.stripe_groups)):
-        names = manifest.list_group_names(stripe_index)
+    for names in (group.member_names for group in groups):
         required_count = int(health.node_name.startswith(NodeRole.REFEREE))
         if health.node_name in names:
             required_count = compute_majority(len(names))

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain, repeat
 from typing import NamedTuple, NoReturn
 
+from roundledger.concurrency import TaskScope
 from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader
@@ -164,21 +165,34 @@ class Relay:
             )
             return (await peers.call(name, RELAY_UPDATES, request)).is_stored
 
-        self._majority = peers.majority
-        self._queues = [_MemberQueue(stripe, ledger, store_locally)] + [
-            _MemberQueue(stripe, ledger, partial(send_batch, name)) for name in peers.peer_names
-        ]
+        def create_queue(name: str) -> _MemberQueue:
+            is_own = name == peers.own_name
+            return _MemberQueue(
+                stripe, ledger, store_locally if is_own else partial(send_batch, name)
+            )
+
+        self._peers = peers
+        self._create_queue = create_queue
+        # By name, also of former members.
+        self._queues: dict[str, _MemberQueue] = {}
+        self._unstarted_queues: asyncio.Queue[_MemberQueue] = asyncio.Queue()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for queue in self._queues * MAX_CONCURRENT_BATCHES:
-                tasks.create_task(queue.run_sender())
+        async with TaskScope() as scope:
+            while True:
+                queue = await self._unstarted_queues.get()
+                for _ in range(MAX_CONCURRENT_BATCHES):
+                    scope.create_task(queue.run_sender())
 
     def count_queued(self) -> int:
-        return sum(len(queue.writes) for queue in self._queues)
+        return sum(len(queue.writes) for queue in self._queues.values())
 
     def replicate(self, update: RelayedUpdate, on_outcome: Callable[[bool], None]) -> None:
         """Call `on_outcome` once, with whether `update` became durable on a majority."""
-        write = _QuorumWrite(update, on_outcome, len(self._queues), self._majority)
-        for queue in self._queues:
+        names = self._peers.member_names
+        write = _QuorumWrite(update, on_outcome, len(names), self._peers.majority)
+        for name in names:
+            if (queue := self._queues.get(name)) is None:
+                queue = self._queues[name] = self._create_queue(name)
+                self._unstarted_queues.put_nowait(queue)
             queue.enqueue(write)

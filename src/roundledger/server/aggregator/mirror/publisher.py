@@ -33,12 +33,12 @@ class MirrorPublisher:
     ) -> None:
         context, store = shared.context, member.store
         self._member = member
-        self._problems = context.problems
+        self._problems = member.problems
         self._bucket = bucket = MirrorBucket(
             client, url, context.run.run_id, member.stripe, context.node_index
         )
         self.deltas = DeltaPublisher(
-            store, member.deriver, bucket, context.problems, len(member.peers.member_names)
+            store, member.deriver, bucket, member.problems, len(member.peers.member_names)
         )
         self.weights = WeightsPublisher(
             store, member.weights, bucket, shared.pacer, shared.state_copy_lock

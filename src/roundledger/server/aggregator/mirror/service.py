@@ -1,10 +1,7 @@
 """Runs the mirror's publishers of one process, and answers the clients' lookups."""
 
-from collections.abc import Mapping
-
 from msgspec.structs import replace
 
-from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.mirror import DeltaLookup, MirrorLocation, WeightsLookup
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
@@ -31,26 +28,25 @@ def _read_signed_url(settings: MirrorSettings, run: Run) -> tuple[str, bytes]:
 
 class MirrorService:
     def __init__(
-        self,
-        shared: SharedComponents,
-        members: Mapping[int, GroupMember],
-        bucket: Archive | None,
-        settings: MirrorSettings | None,
+        self, shared: SharedComponents, bucket: Archive | None, settings: MirrorSettings | None
     ) -> None:
+        self._shared = shared
         self.client = None
+        self._url, self._url_signature = "", b""
         # By stripe index.
         self._publishers: dict[int, MirrorPublisher] = {}
-        self._url_signature: bytes | None = None
         if bucket and settings:
-            url, self._url_signature = _read_signed_url(settings, shared.context.run)
-            self.client = client = ArchiveClient(shared.context, bucket, "mirror")
-            self._publishers = {
-                index: MirrorPublisher(member, shared, client, url)
-                for index, member in members.items()
-            }
+            self._url, self._url_signature = _read_signed_url(settings, shared.context.run)
+            self.client = ArchiveClient(shared.context, bucket, "mirror")
 
-    async def run(self) -> None:
-        await run_concurrently(publisher.run() for publisher in self._publishers.values())
+    async def run_publisher(self, member: GroupMember) -> None:
+        if self.client:
+            publisher = MirrorPublisher(member, self._shared, self.client, self._url)
+            self._publishers[member.stripe.index] = publisher
+            try:
+                await publisher.run()
+            finally:
+                del self._publishers[member.stripe.index]
 
     async def locate_delta(self, member: GroupMember, request: DeltaLookup) -> MirrorLocation:
         if publisher := self._find_publisher(member):

@@ -49,7 +49,7 @@ async def write_compacted(
     )
     try:
         # The sum does not show which copy was wrong, so each source comes first once.
-        for attempt_index in range(len(peers.member_names)):
+        for attempt_index in range(1 + len(peers.peer_names)):
             with suppress(VerificationError):
                 return await _attempt_compaction(store, peers, commit, attempt_index, name)
             store.wrong_value_count += 1

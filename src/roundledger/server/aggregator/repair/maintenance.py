@@ -164,7 +164,7 @@ class Maintenance:
         lock, problems = parts.state_copy_lock, parts.context.problems
         self._loops.append(StateCopier(store, parts.states, objects, peers, parts.pacer, lock).run)
         if store.stripe.index == 0:
-            settings, rank = store.stripe.settings, peers.get_rank(0)
-            copier = LedgerCopier(store.ledger, objects, settings, rank, problems)
+            settings, get_rank = store.stripe.settings, partial(peers.get_rank, 0)
+            copier = LedgerCopier(store.ledger, objects, settings, get_rank, problems)
             self._loops.append(copier.run)
             self._media.append(Medium([copier.check_objects]))

@@ -91,13 +91,13 @@ class LedgerCopier:
         ledger: LedgerView,
         objects: RecoveryObjects,
         settings: AggregatorSettings,
-        rank: int,
+        get_rank: Callable[[], int],
         problems: ProblemRegistry,
     ) -> None:
         self._ledger = ledger
         self._objects = objects
         self._settings = settings
-        self._delay_ms = rank * TAKEOVER_DELAY_MS
+        self._get_rank = get_rank
         self._problems = problems
         # The entries before this one are the scrubber's.
         self._confirmed_index = get_span_start(ledger.state.log_index)
@@ -108,8 +108,8 @@ class LedgerCopier:
         age_ms = compute_min_age_ms(self._settings.archive_durability_ms)
         await run_concurrently(
             [
-                self._follow_ledger(self._delay_ms, is_confirming=False),
-                self._follow_ledger(self._delay_ms + age_ms + POLL_INTERVAL_MS, is_confirming=True),
+                self._follow_ledger(0, is_confirming=False),
+                self._follow_ledger(age_ms + POLL_INTERVAL_MS, is_confirming=True),
             ]
         )
 
@@ -122,7 +122,7 @@ class LedgerCopier:
             milestone = _Milestone(state.final_round, state.certificate_link.log_index, *counts)
             if milestone != copied:
                 copy_milestone = partial(self._copy_milestone, cursor, milestone, state.log_index)
-                await asyncio.sleep(delay_ms / 1000)
+                await asyncio.sleep((self._get_rank() * TAKEOVER_DELAY_MS + delay_ms) / 1000)
                 await _retry_until_done(copy_milestone)
                 copied = milestone
                 if is_confirming:
@@ -130,7 +130,7 @@ class LedgerCopier:
 
     async def check_objects(self) -> None:
         """This also copies the entries that precede the archive, the latest first."""
-        await asyncio.sleep(self._delay_ms / 1000)
+        await asyncio.sleep(self._get_rank() * TAKEOVER_DELAY_MS / 1000)
         last_index = min(self._confirmed_index - 1, self._ledger.state.log_index)
         for start in reversed(range(1, last_index + 1, SPAN_ENTRY_COUNT)):
             stop = min(last_index, start + SPAN_ENTRY_COUNT - 1)

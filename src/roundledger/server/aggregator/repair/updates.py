@@ -47,7 +47,7 @@ class UpdateRestorer:
             return not store.rounds.holds(round_number, header.body.update_digest)
 
         missing = list(islice(filter(is_missing, headers), store.stripe.batch_count))
-        answer_count = 1
+        answered_names = []
         for name in peers.sort_by_health(peers.rotate_peers(store.stripe.index + round_number)):
             if not missing or self._is_final(round_number) != was_final:
                 return []
@@ -61,9 +61,10 @@ class UpdateRestorer:
             self.fetched_count += len(found)
             if found:
                 store.changes.notify()  # The next batch must not wait like a routine change.
-            missing, answer_count = list(filter(is_missing, missing)), answer_count + 1
-        if missing and answer_count < peers.majority:
-            raise UnavailableError(f"only {answer_count} members of the group answered")
+            missing = list(filter(is_missing, missing))
+            answered_names.append(name)
+        if missing:
+            peers.require_conclusive(answered_names)
         return missing
 
     async def reexecute_share(

@@ -52,12 +52,17 @@ class AddedDataService:
         self._erased_ranges: tuple[ChunkRange, ...] = ()
         # The dataset and the shard index of each, in the order of their discovery.
         self._damaged_shards: dict[tuple[DatasetSpec, int], None] = {}
+        # The datasets that have been searched for absent shards.
+        self._listed_count = 0
         self._changes = ChangeSignal()
         self._write_lock = asyncio.Lock()
 
     @property
     def specs(self) -> AddedSpecs:
         return list_added_specs(self._ledger.state.training_amendments)
+
+    def has_all_shards(self) -> bool:
+        return self._listed_count == len(self.specs) and not self._damaged_shards
 
     async def run(self) -> None:
         while not self.specs:
@@ -145,6 +150,7 @@ class AddedDataService:
                 shard_indexes = list(range(shards.layout.shard_count))
             for shard_index in shard_indexes:
                 self._record_damage(spec, shard_index)
+            self._listed_count += 1
 
     async def _scrub_shards(self) -> NoReturn:
         """A random start covers all shards even if no process lives for a whole pass."""

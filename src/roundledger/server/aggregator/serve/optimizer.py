@@ -1,7 +1,7 @@
 """Serves the optimizer states that pass between runs: the inherited one and final ones."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -27,15 +27,13 @@ def _read_optimizer(file: SnapshotFile, start: int, stop: int) -> bytes:
 
 
 class OptimizerHandler:
-    def __init__(self, members: Mapping[int, GroupMember], files: InitialStateFiles) -> None:
-        self._members = members
+    def __init__(self, get_member: Callable[[int], GroupMember], files: InitialStateFiles) -> None:
+        self._get_member = get_member
         self._files = files
         self._read_lock = asyncio.Lock()
 
     async def get_optimizer(self, request: ObjectRead) -> ByteRange:
-        index = request.stripe_index
-        if (member := self._members.get(index)) is None:
-            raise NotFoundError(f"this aggregator holds no stripe {index}")
+        member = self._get_member(index := request.stripe_index)
         await member.store.ledger.synchronize()
         state = member.store.ledger.state
         initial, final = (

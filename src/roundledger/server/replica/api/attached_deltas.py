@@ -16,6 +16,7 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import Assignment, RequestError, UnavailableError
 from roundledger.server.caching import SingleFlight
+from roundledger.server.group_view import GroupView
 from roundledger.server.node import NodeContext
 
 # The longest that a round's announcement waits. Hosts then download the deltas themselves.
@@ -46,7 +47,7 @@ class DeltaCache(ABC):
 class AttachedDeltas(DeltaCache):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context.run.manifest)
-        self._manifest = context.run.manifest
+        self._view = GroupView(context)
         self._transport = context.transport
         # The replica's gateways ask at the same time as the replica.
         self._fetches: SingleFlight[tuple[Digest, ...], None] = SingleFlight()
@@ -70,7 +71,7 @@ class AttachedDeltas(DeltaCache):
 
     async def _fetch_delta(self, read: ObjectRead, timeout_ms: int) -> memoryview:
         """Ask the whole group, because any minority may be down or still computing the delta."""
-        names = self._manifest.list_group_names(read.stripe_index)
+        names = self._view.groups[read.stripe_index].member_names
         replies: asyncio.Queue[ByteRange | None] = asyncio.Queue()
 
         async def fetch_from_member(name: str) -> None:

@@ -24,6 +24,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -122,6 +123,9 @@ class EntryChecker:
             case entries.Finalize(seal_index):
                 if blocker := self._reports.find_storage_blocker(seal_index):
                     raise VerificationError(f"cannot finalize {seal_index=}: {blocker.message}")
+            case AdvanceMove(move_id):
+                if command not in self._reports.plan_moves():
+                    raise VerificationError(f"no target has reported {move_id} as complete")
             case DrawAudits():
                 self._draws.check_draws(command)
             case _:

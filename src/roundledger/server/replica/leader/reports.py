@@ -2,12 +2,15 @@
 
 from collections import Counter
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
+from roundledger.ledger.groups import holds_stripes
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.nodes import AggregatorReport, DiskReservation
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.manifest import Manifest, compute_majority
+from roundledger.protocol.groups import AdvanceMove, MoveProgress
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.rpc import NodeRole
 
 
@@ -18,14 +21,15 @@ class _Confirmation(NamedTuple):
     held_seal_indexes: tuple[int, ...]
     has_disk_space: bool
     is_rebuilding: bool
+    move_progress: MoveProgress | None
 
 
 class GroupReports:
-    def __init__(self, manifest: Manifest, timeout_ms: int) -> None:
-        self._groups = manifest.stripe_groups
+    def __init__(self, state: LedgerState, timeout_ms: int) -> None:
+        self._state = state
         self._timeout_ms = timeout_ms
-        # By stripe index, then by aggregator index.
-        self._confirmations: list[dict[int, _Confirmation]] = [{} for _ in self._groups]
+        # By stripe index, then by aggregator index. Only those of the present members count.
+        self._confirmations: list[dict[int, _Confirmation]] = [{} for _ in state.groups]
         # By aggregator index. They do not expire: one that returns needs its space to catch up.
         self._reservations: dict[int, tuple[str, DiskReservation]] = {}
 
@@ -43,6 +47,7 @@ class GroupReports:
                 stripe.held_seal_indexes,
                 report.has_disk_space,
                 stripe.is_rebuilding,
+                stripe.move_progress,
             )
         return has_changed
 
@@ -82,18 +87,32 @@ class GroupReports:
     def find_results(self, seal_index: int) -> tuple[StripeResult, ...] | None:
         """Return the results, if a majority of each group agrees on one."""
         results = []
-        for stripe_index, group in enumerate(self._groups):
+        for stripe_index, group in enumerate(self._state.groups):
             votes = self._count_votes(stripe_index, seal_index)
-            if max(votes.values(), default=0) < compute_majority(len(group)):
+            if max(votes.values(), default=0) < compute_majority(len(group.member_indexes)):
                 return None
             results.append(max(votes, key=votes.__getitem__))
         return tuple(results)
+
+    def list_move_progress(self) -> tuple[MoveProgress, ...]:
+        """Return the targets' reports on the present phases of their moves."""
+        reports = []
+        for group, confirmations in zip(self._state.groups, self._confirmations, strict=True):
+            if group.move and (item := confirmations.get(cast(int, group.target_index))):
+                progress = item.move_progress
+                if progress and progress.move_id.log_index == group.move.log_index:
+                    reports.append(progress)
+        return tuple(reports)
+
+    def plan_moves(self) -> list[AdvanceMove]:
+        return [AdvanceMove(item.move_id) for item in self.list_move_progress() if item.is_complete]
 
     def sum_neighbor_reservations(self, report: AggregatorReport) -> DiskReservation:
         neighbors = [
             reservation
             for index, (name, reservation) in self._reservations.items()
             if name and name == report.file_system_id and index != report.aggregator_index
+            if holds_stripes(self._state, index)
         ]
         return DiskReservation(
             sum(item.fixed_bytes for item in neighbors), sum(item.round_bytes for item in neighbors)
@@ -104,8 +123,8 @@ class GroupReports:
 
         def is_split(stripe_index: int, seal_index: int) -> bool:
             votes = self._count_votes(stripe_index, seal_index)
-            majority = compute_majority(len(self._groups[stripe_index]))
-            member_count = len(self._confirmations[stripe_index])
+            majority = compute_majority(len(self._state.groups[stripe_index].member_indexes))
+            member_count = len(self._select_members(stripe_index))
             return max(votes.values(), default=0) < majority <= member_count == votes.total()
 
         return tuple(
@@ -114,15 +133,19 @@ class GroupReports:
             if any(is_split(stripe.stripe_index, item.seal_index) for item in stripe.seal_results)
         )
 
+    def _select_members(self, stripe_index: int) -> dict[int, _Confirmation]:
+        confirmations, group = self._confirmations[stripe_index], self._state.groups[stripe_index]
+        return {i: confirmations[i] for i in group.member_indexes if i in confirmations}
+
     def _count_votes(self, stripe_index: int, seal_index: int) -> Counter[StripeResult]:
-        members = self._confirmations[stripe_index].values()
+        members = self._select_members(stripe_index).values()
         return Counter(item.results[seal_index] for item in members if seal_index in item.results)
 
     def _find_blocker(
         self, code: str, description: str, is_confirmed: Callable[[_Confirmation], bool]
     ) -> Blocker | None:
-        for stripe_index, group in enumerate(self._groups):
-            confirmations = self._confirmations[stripe_index]
+        for stripe_index, stripe_group in enumerate(self._state.groups):
+            confirmations, group = self._select_members(stripe_index), stripe_group.member_indexes
             confirmed = [index for index, item in confirmations.items() if is_confirmed(item)]
             if len(confirmed) < (majority := compute_majority(len(group))):
                 names = [NodeRole.AGGREGATOR.format_name(i) for i in group if i not in confirmed]

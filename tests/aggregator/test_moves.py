@@ -1,0 +1,267 @@
+"""Copies of a stripe move between aggregators. The test plays the leader's part."""
+
+import asyncio
+import dataclasses
+from random import Random
+
+import pytest
+
+from roundledger.client.groups import call_group, list_group_names
+from roundledger.client.session import Session
+from roundledger.protocol.api.fingerprints import (
+    READ_FINGERPRINTS,
+    STORE_FINGERPRINTS,
+    FingerprintsRead,
+    ReadFingerprintsRequest,
+    SealedFingerprints,
+    StoreFingerprintsRequest,
+)
+from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.groups import GroupPlan, PlaceStripes
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.replies import RequestError, WrongNodeError
+from roundledger.protocol.rpc import Priority, call_priority
+from roundledger.protocol.rules import VERSION_1
+from roundledger.server.aggregator.node import Aggregator
+from roundledger.server.aggregator.store.initial_state import InitialStateFiles
+from roundledger.storage.disk import StorageError
+from roundledger.storage.local_files import write_file
+from tests.aggregator import cluster as cluster_module
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation.disk import MemoryDisk
+from tests.simulation.loop import wait_until
+from tests.support.nodes import build_addition
+
+
+@pytest.fixture(autouse=True)
+def allow_moves(monkeypatch):
+    """The scripted replica audits by the rules of version 1."""
+    rules = dataclasses.replace(VERSION_1, changes_nodes=True)
+    monkeypatch.setattr(Manifest, "RULES_BY_REVISION", (rules,))
+
+
+class MovingCluster(Cluster):
+    async def start(self):
+        self.block_referee()
+        return await super().start()
+
+    def add_aggregator(self):
+        self.indexes = range((index := len(self.disks)) + 1)
+        self.disks.append(MemoryDisk())
+        self.replica.apply_order(build_addition(f"aggregator-{index}"))
+        self.block_referee()
+        self.start_node(index)
+
+    def place_stripes(self, *groups):
+        self.replica.apply_order(PlaceStripes(GroupPlan(stripe_groups=groups)))
+
+    def get_progress(self):
+        return next(iter(self.replica.group_reports.list_move_progress()), None)
+
+    async def advance_move(self):
+        await wait_until(self.replica.group_reports.plan_moves)
+        self.replica.apply(self.replica.group_reports.plan_moves()[0])
+
+    async def finish_moves(self):
+        while any(group.move for group in self.state.groups):
+            await self.advance_move()
+        await self.wait_until_ready()
+
+
+async def start_move(round_count=3, **options):
+    """Aggregator 3 is about to replace aggregator 0."""
+    cluster = await MovingCluster(**options).start()
+    await cluster.run_rounds(round_count, is_finalized=True)
+    await (cluster.wait_until_archived() if cluster.archive else cluster.wait_for_history())
+    cluster.add_aggregator()
+    return cluster
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_the_target_alone_has_everything_once_the_source_has_deleted_its_copy(has_archive):
+    cluster = await start_move(archive=create_archive() if has_archive else None)
+    backups = cluster.list_files(0, ".backup") + cluster.list_files(0, ".parity")
+    assert len(backups) == 6 * has_archive
+    cluster.place_stripes((3, 1, 2))
+    await cluster.finish_moves()
+    assert set(backups) <= set(cluster.list_files(3, ""))
+    await wait_until(lambda: not cluster.list_files(0, "stripe-0"))
+    assert cluster.nodes[0].is_ready() and not cluster.get_metric(0, "held_stripes")
+    for index in range(3):
+        cluster.crash_node(index)
+    await cluster.check_all_rounds(3)
+
+
+@run_simulated
+async def test_an_update_that_only_the_source_has_left_reaches_the_new_group():
+    cluster = await start_move()
+    cluster.place_stripes((3, 1, 2))
+    await wait_until(cluster.replica.group_reports.plan_moves)
+    [promotion] = cluster.replica.group_reports.plan_moves()
+    for index in 2, 3:
+        cluster.crash_node(index)
+    await cluster.fill_round()
+    cluster.replica.apply(promotion)
+    cluster.crash_node(1)
+    cluster.disks[1].wipe()
+    for index in 1, 2, 3:
+        cluster.start_node(index)
+    await cluster.close_round(vote_count=3)
+    assert cluster.get_progress().missing_round_count == 1 and cluster.list_files(0, "stripe-0")
+    await cluster.finalize_rounds()
+    await cluster.finish_moves()
+    await cluster.check_all_rounds(3)
+
+
+@run_simulated
+async def test_a_learner_counts_for_no_quorum_and_copies_at_the_lowest_priority():
+    cluster, priorities = await start_move(), set()
+    transport = cluster.nodes[3]._context.transport
+    call = transport.call
+
+    async def record_priority(name, endpoint, request, **options):
+        if name.startswith("aggregator"):
+            priorities.add(call_priority.get())
+        return await call(name, endpoint, request, **options)
+
+    transport.call = record_priority
+    cluster.place_stripes((3, 1, 2))
+    await cluster.run_rounds(1)
+    await wait_until(cluster.replica.group_reports.plan_moves)
+    assert priorities == {Priority.BULK}
+    for index in 1, 2:
+        cluster.crash_node(index)
+    cluster.replica.open_round()
+    [upload] = cluster.build_uploads(0)
+    with pytest.raises(WrongNodeError):
+        await cluster.send_upload(3, upload)
+    with pytest.raises(RequestError):
+        await cluster.send_upload(0, upload)
+    await asyncio.sleep(2)
+    assert "has 1 of 2" in cluster.replica.group_reports.find_quorum_blocker().message
+
+
+@run_simulated
+async def test_a_target_with_a_short_disk_never_replaces_the_source():
+    cluster = await start_move(archive=create_archive())
+    capacity_bytes, cluster.disks[3].capacity_bytes = cluster.disks[3].capacity_bytes, 2_000
+    cluster.place_stripes((3, 1, 2))
+    await asyncio.sleep(20)
+    assert cluster.get_progress().missing_part == "disk space"
+    cluster.disks[3].capacity_bytes = capacity_bytes
+    await cluster.finish_moves()
+    await wait_until(lambda: cluster.list_files(3, "backup") == cluster.list_files(1, "backup"))
+
+
+@run_simulated
+async def test_a_dead_source_is_replaced_and_deletes_its_copy_when_it_returns():
+    cluster = await start_move()
+    cluster.crash_node(0)
+    cluster.place_stripes((3, 1, 2))
+    await cluster.finish_moves()
+    cluster.start_node(0)
+    await wait_until(lambda: not cluster.list_files(0, "stripe-0"))
+    cluster.place_stripes((0, 1, 2))
+    await cluster.finish_moves()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_an_aggregator_keeps_a_stripe_that_the_ledger_has_not_released():
+    cluster = await start_move()
+    cluster.crash_node(3)
+    cluster.disks[3].restore_image(cluster.disks[0].copy_image())
+    cluster.start_node(3)
+    await asyncio.sleep(10)
+    assert cluster.nodes[3].is_ready() and cluster.list_files(3, "stripe-0")
+
+
+@run_simulated
+async def test_a_released_stripe_leaves_nothing_behind_in_the_process():
+    cluster = await start_move(stripe_groups=((0, 1, 2),) * 2, parameter_count=2**15)
+    node = cluster.nodes[0]
+    listener_count, member = len(node.ledger.entry_listeners), node.members[0]
+    cluster.place_stripes((3, 1, 2), (0, 1, 2))
+    member.problems.report_problem("final_round_incomplete", "test", subject="stripe-0")
+    await cluster.finish_moves()
+    await wait_until(lambda: not cluster.list_files(0, "stripe-0"))
+    assert len(node.ledger.entry_listeners) == listener_count - 1 and not cluster.list_problems(0)
+    assert len(member.store.space.snapshot_reservations) == 1
+    with pytest.raises(StorageError, match="released"):
+        member.store.disk.open_file("stripe-0/late", create=True)
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_the_target_copies_the_stored_initial_weights_first(tmp_path, monkeypatch):
+    def create_aggregator(context, settings, text, _, *archives):
+        path = tmp_path / f"{context.node_index}/weights"
+        files = InitialStateFiles(context.run.manifest, lambda _: path, None)
+        return Aggregator(context, settings, text, files, *archives)
+
+    monkeypatch.setattr(cluster_module, "Aggregator", create_aggregator)
+    weights = MovingCluster().expected_states[0][0].to_buffers()[0]
+    for index in range(3):
+        write_file(tmp_path / f"{index}/weights", weights)
+    cluster = await start_move()
+    cluster.place_stripes((3, 1, 2))
+    await cluster.advance_move()
+    assert (tmp_path / "3/weights").read_bytes() == weights
+
+
+async def replace_whole_group(cluster):
+    for _ in range(2):
+        cluster.add_aggregator()
+    cluster.place_stripes((3, 4, 5))
+    await cluster.finish_moves()
+
+
+@pytest.mark.parametrize("fate", ["running", "refusing", "silent"])
+@run_simulated
+async def test_a_client_finds_a_group_whose_members_have_all_left(fate):
+    cluster = await start_move()
+    await replace_whole_group(cluster)
+    for index in range(3) if fate != "running" else ():
+        cluster.crash_node(index)
+        if fate == "silent":
+            cluster.network.partition([f"aggregator-{index}"], ["client"])
+    session = Session(cluster.network.create_transport("client"), ["replica-0"], Random(0))
+    manifest, commit = cluster.state.manifest, cluster.state.head_commit
+    request = ObjectRead(0, commit.round_number, commit.results[0].delta)
+    async with asyncio.timeout(30 if fate == "silent" else 1):
+        assert (await call_group(session, manifest, 0, GET_DELTA, request)).data
+    assert list_group_names(session, manifest, 0) == cluster.state.groups[0].member_names
+
+
+@run_simulated
+async def test_two_headers_meet_although_the_whole_group_was_replaced_between_them():
+    cluster = await start_move()
+    slot = Slot(100, bytes(32), 3)
+    with pytest.raises(RequestError):
+        await cluster.send_upload(0, cluster.build_uploads(3, slot=slot)[0])
+    await replace_whole_group(cluster)
+    await asyncio.sleep(1)
+    for index in range(3):
+        cluster.crash_node(index)
+    with pytest.raises(RequestError):
+        await cluster.send_upload(4, cluster.build_uploads(3, "other", slot=slot)[0])
+    await wait_until(lambda: 3 in cluster.state.convictions)
+
+
+@run_simulated
+async def test_the_hashes_of_excluded_data_move_with_stripe_0():
+    cluster = await start_move()
+    sign, run_id = cluster.keyed_run.owner_key.sign, cluster.state.run_id
+    request = StoreFingerprintsRequest(sealed := sign(run_id, SealedFingerprints(ciphertext=b"x")))
+    for index in 0, 1:
+        await cluster.call(index, STORE_FINGERPRINTS, request)
+    await replace_whole_group(cluster)
+    with pytest.raises(WrongNodeError):
+        await cluster.call(0, STORE_FINGERPRINTS, request)
+    read = ReadFingerprintsRequest(sign(run_id, FingerprintsRead()))
+    for index in 3, 4, 5:
+        assert (await cluster.call(index, READ_FINGERPRINTS, read)).digests == (sealed.body.digest,)
