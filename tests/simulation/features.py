@@ -12,7 +12,7 @@ from tests.simulation.added_data import add_data
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
 from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
-from tests.simulation.faults import cut_all_power, restore_old_disks
+from tests.simulation.faults import cut_all_power, restore_old_disks, wipe_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.incidents import add_incident
 from tests.simulation.mirror import add_mirror, count_mirror_reads, disturb_cdn, stop_mirror
@@ -28,6 +28,7 @@ from tests.simulation.progress import add_unresponsive_keys, check_bounded_progr
 from tests.simulation.related_runs import add_parent, close_runs, prove_fake_in_parent
 from tests.simulation.restores import move_run, restore_backup, take_backup
 from tests.simulation.sign_up import SIGN_UP_FAULTS, draw_sign_up_fault
+from tests.simulation.stripe_moves import check_finished_moves, drain_lost_aggregators, move_stripes
 from tests.simulation.workload import amend_timing
 
 
@@ -88,6 +89,12 @@ def _add_retention(configuration, random):
     )
 
 
+def _prepare_stripe_moves(configuration, random):
+    add_storage = random.choice([None, _add_archive, _add_archive, _add_retention, add_mirror])
+    configuration = add_storage(configuration, random) if add_storage else configuration
+    return prepare_node_changes(configuration, random)
+
+
 FEATURES = {
     "none": Feature(2),
     "mirror": Feature(1, (disturb_cdn, stop_mirror), add_mirror, finish_run=count_mirror_reads),
@@ -116,6 +123,13 @@ FEATURES = {
     ),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
     "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
+    "stripe_moves": Feature(
+        1,
+        (*[move_stripes] * 5, change_replicas, wipe_disks, take_backup, take_data_down, add_data),
+        _prepare_stripe_moves,
+        continue_run=drain_lost_aggregators,
+        finish_run=check_finished_moves,
+    ),
     "incident": Feature(1, (amend_training, add_data), add_incident),
     "replica_changes": Feature(
         1,

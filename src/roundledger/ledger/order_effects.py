@@ -9,6 +9,7 @@ from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import nodes, orders
+from roundledger.protocol.groups import PlaceStripes
 from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.signatures import Signed
 
@@ -51,7 +52,8 @@ def _undoes_action(state: LedgerState, later: orders.Action, earlier: orders.Act
             | orders.AmendSchedule()
             | orders.AmendTraining()
             | orders.ReplaceBeacon()
-            | orders.HandOver(),
+            | orders.HandOver()
+            | PlaceStripes(),
             _,
         ):
             return type(later) is type(earlier) and later != earlier

@@ -26,6 +26,7 @@ from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.groups import StripeGroup, create_groups
 from roundledger.protocol.history import (
     Advisory,
     ChainLink,
@@ -123,6 +124,8 @@ class LedgerState(Struct):
     audits: AuditState
     related: RelatedRuns
     nodes: NodeSet
+    # By stripe index. Each change replaces the tuple.
+    groups: tuple[StripeGroup, ...]
     last_round: int | None
     chain_digest: Digest
     # The latest entry that changed what certificates say about rounds that were already final.
@@ -320,6 +323,7 @@ def create_state(run: Run) -> LedgerState:
         audits=create_audit_state(manifest),
         related=create_related_runs(manifest),
         nodes=create_node_set(manifest),
+        groups=create_groups(manifest.stripe_groups),
         last_round=manifest.policy.last_round,
         training_amendments=manifest.initial_training,
         chain_digest=run.run_id,

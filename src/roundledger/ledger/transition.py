@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
+from roundledger.ledger.groups import advance_move
 from roundledger.ledger.levels import record_level_report
 from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.order_effects import find_handover
@@ -21,6 +22,7 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
 from roundledger.protocol.levels import RecordLevel
@@ -66,6 +68,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             record_profile(state, change.body)
         case entries.ActivateRevision():
             activate_revision(state, command)
+        case AdvanceMove():
+            advance_move(state, command)
         case entries.RecordReport() | entries.RecordClosing():
             apply_related_command(state, command)
 

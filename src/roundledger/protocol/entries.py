@@ -13,6 +13,7 @@ from roundledger.protocol.encoding import Buffer, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.final_audits import RequestFinalAudits
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.orders import Order
@@ -251,6 +252,7 @@ Command = (
     | RecordLevel
     | RequestTrial
     | SetRepeatRate
+    | AdvanceMove
 )
 
 

@@ -5,6 +5,7 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, NamedRecord, Positive, Record, Unsigned
 from roundledger.protocol.enrollment import InviteId
+from roundledger.protocol.groups import PlaceStripes
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import AuditPolicy
@@ -225,6 +226,7 @@ Action = (
     | AddNode
     | RemoveNode
     | ChangeReplicas
+    | PlaceStripes
 )
 
 

@@ -22,6 +22,7 @@ from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.groups import StripeGroup, create_groups
 from roundledger.protocol.history import (
     Advisory,
     ChainLink,
@@ -298,6 +299,8 @@ class LedgerState(Struct):
     audits: AuditState
     related: RelatedRuns
     nodes: NodeSet
+    # By stripe index. Each change replaces the tuple.
+    groups: tuple[StripeGroup, ...]
     last_round: int | None
     chain_digest: Digest
     # The latest entry that changed what certificates say about rounds that were already final.
@@ -493,6 +496,7 @@ def create_state(run: Run) -> LedgerState:
         audits=create_audit_state(manifest),
         related=create_related_runs(manifest),
         nodes=create_node_set(manifest),
+        groups=create_groups(manifest.stripe_groups),
         last_round=manifest.policy.last_round,
         training_amendments=manifest.initial_training,
         chain_digest=run.run_id,

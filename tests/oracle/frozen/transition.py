@@ -10,12 +10,14 @@ from dataclasses import dataclass
 from roundledger.protocol import entries, orders
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
+from roundledger.protocol.groups import AdvanceMove
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import LogIndex
 from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.profiles import RecordProfile
 from tests.oracle.frozen import disputes, participants, rounds, suspicions, variations
 from tests.oracle.frozen.audits.commands import apply_audit_command
+from tests.oracle.frozen.groups import advance_move
 from tests.oracle.frozen.levels import record_level_report
 from tests.oracle.frozen.losses import record_late_loss
 from tests.oracle.frozen.presumptions import presume_fakes
@@ -66,6 +68,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             record_profile(state, change.body)
         case entries.ActivateRevision():
             activate_revision(state, command)
+        case AdvanceMove():
+            advance_move(state, command)
         case entries.RecordReport() | entries.RecordClosing():
             apply_related_command(state, command)
 

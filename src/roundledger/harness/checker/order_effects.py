@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from roundledger.harness.checker.groups import check_published_groups
 from roundledger.harness.checker.levels import check_slot_level, is_upper_slot
 from roundledger.harness.checker.nodes import check_published_nodes
 from roundledger.harness.checker.orders import RunTerms
@@ -37,6 +38,7 @@ class OrderEffectChecker:
     def check_reply(self, call: Call, request: object, reply: object, log_index: int) -> None:
         timeline, state = self._timeline, self._timeline.states[log_index]
         terms = state.terms
+        check_published_groups(terms.groups, reply)
         match reply:
             case Duties():
                 require_fields(Check.OWNER_ORDER, reply, exclusions_digest=terms.hash_amendments())

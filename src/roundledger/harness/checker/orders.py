@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from msgspec import structs
 
+from roundledger.harness.checker.groups import Groups, build_initial_groups, place_stripes
 from roundledger.harness.checker.nodes import NodeTerms, build_initial_nodes, change_nodes
 from roundledger.protocol import orders
 from roundledger.protocol.amendments import (
@@ -17,6 +18,7 @@ from roundledger.protocol.amendments import (
 )
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.groups import PlaceStripes
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.inheritance import Inherit
 from roundledger.protocol.manifest import AuditPolicy, Manifest
@@ -38,6 +40,7 @@ class RunTerms:
     audit_policy: AuditPolicy
     last_round: int | None
     nodes: NodeTerms
+    groups: Groups
     # The last one is in force.
     beacon_commitments: tuple[Digest, ...]
     round_ms: int
@@ -95,6 +98,7 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
         policy.audit,
         policy.last_round,
         build_initial_nodes(manifest),
+        build_initial_groups(manifest.stripe_groups),
         commitments,
         policy.round_ms,
         policy.window_ms,
@@ -195,6 +199,14 @@ def apply_order(
                 first_step = max(schedule.first_step, first_round)
                 schedule = structs.replace(schedule, first_step=first_step)
             return replace(terms, schedules=(*terms.schedules, (first_round, schedule)))
+        case PlaceStripes(plan):
+            names = {name for name, is_member in terms.nodes.members.items() if is_member}
+            groups = place_stripes(
+                terms.groups, plan.stripe_groups, names, last_opened_round, final_round
+            )
+            return replace(terms, groups=groups) if groups else None
+        case RemoveNode(node) if any(node.name in {*i.holders, *i.planned} for i in terms.groups):
+            return None
         case (orders.ReplaceReplicaKey() | AddNode() | RemoveNode() | ChangeReplicas()) as change:
             nodes = change_nodes(terms.nodes, change)
             return replace(terms, nodes=nodes) if nodes else None
