@@ -14,6 +14,8 @@ class TrainingProgress(Message, frozen=True):
     final_token_count: int | None
     # Of the committed rounds since the latest final one. None also while there is no such round.
     tokens_per_second: float | None
+    # The hosts with an upper slot in the newest round. None if that round has one work level.
+    upper_host_count: Unsigned | None = None
 
 
 def count_step_tokens(recipe: Recipe) -> int | None:
