@@ -183,3 +183,16 @@ async def test_congestion_ends_with_the_slow_writes_and_a_failed_write_leaves_no
         assert admission.is_congested() == is_durable
     await asyncio.sleep(2 * ROUND_MS / 1000)
     assert not admission.is_congested()
+
+
+@run_simulated
+async def test_requests_that_coincide_on_idle_links_show_no_congestion():
+    admission = create_admission()
+    for burst_index in range(20):
+        admission.start_write(burst_index, PAYLOAD_BYTES)
+        await asyncio.sleep(0.05)
+        admission.finish_write(burst_index, is_durable=True)
+        headers = (build_header(4 * burst_index + offset) for offset in range(4))
+        await asyncio.gather(*(admission.wait_for_turn(item, 0, ROUND_MS) for item in headers))
+        await asyncio.sleep(0.2)
+    assert not admission.is_congested()

@@ -34,6 +34,8 @@ RATE_MEMORY_BACKLOGS = 2
 # A host asks another member after this share of its expected wait here, so that none idles.
 EXPECTED_WAIT_FRACTION = 1 / 8
 MIN_WAIT_MS = 100
+# A turn within this share of the target delay shows no queue: requests coincide on idle links too.
+LONG_WAIT_FRACTION = 1 / 8
 MAX_REMEMBERED_TURN_COUNT = 16_384
 
 
@@ -148,7 +150,9 @@ class UploadAdmission:
         finally:
             if not waiter.done():
                 self._end_wait(rank, is_granted=False)
-        if not rank.is_repeated:
+        min_long_ms = max(MIN_WAIT_MS, LONG_WAIT_FRACTION * self._get_target_delay_ms())
+        is_long = not waiter.result() or get_monotonic_ms() - start_ms >= min_long_ms
+        if is_long and not rank.is_repeated:
             self._record_wait(start_ms)
         if not waiter.result():
             raise self.build_queued_error()
