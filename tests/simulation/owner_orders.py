@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+from roundledger.harness.checker.levels import is_upper_slot
 from roundledger.protocol.amendments import Amendments, TrainingChange
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.orders import (
@@ -35,12 +36,15 @@ def build_exclusion(keyed_run, chunk_index):
     return ExcludeData((ChunkRange(chunk_index, chunk_index + 1),), training_chunk_count)
 
 
-def build_removal(keyed_run, exclusions, slots, training=()):
+def build_removal(keyed_run, exclusions, slots, training=(), upper_slots=()):
     """`slots` are those that any round has accepted."""
     recipe, ranges = keyed_run.run.manifest.recipe, merge_exclusions(exclusions)
     program, dataset, readers = load_program(recipe), join_datasets(keyed_run.text), {}
     for slot in slots:
-        if reads_chunks(program, slot, Amendments(exclusions, training), ranges):
+        amendments = Amendments(exclusions, training).select_level(
+            slot.round_number, slot in upper_slots
+        )
+        if reads_chunks(program, slot, amendments, ranges):
             readers.setdefault(slot.round_number, set()).add(slot.host_index)
     digests = (hash_chunk(dataset.get_chunk(i).data) for i in list_range_indexes(ranges))
     return RemoveData(
@@ -57,10 +61,9 @@ async def take_data_down(injector):
         return
     if state.exclusions and state.exclusions[-1].first_round <= state.final_round + 1:
         slots = [item.header.slot for item in timeline.contributions]
-        name, action = (
-            "removal",
-            build_removal(keyed_run, state.exclusions, slots, state.training_amendments),
-        )
+        upper_slots = {i for i in slots if is_upper_slot(timeline, i.round_number, i.host_index)}
+        training, name = state.training_amendments, "removal"
+        action = build_removal(keyed_run, state.exclusions, slots, training, upper_slots)
     else:
         chunk_index = draw_chunk_index(state, injector.random)
         name, action = "exclusion", build_exclusion(keyed_run, chunk_index)

@@ -12,6 +12,7 @@ from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configurati
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
+from tests.simulation.levels import LEVEL_FAULTS, count_upper_work, draw_levels, enable_levels
 from tests.simulation.simulation import Simulation
 from tests.simulation.witness import WitnessScenario
 from tests.simulation.workload import (
@@ -39,6 +40,8 @@ class Scenario:
         configuration = self._feature.adjust_configuration(configuration, random)
         backup_random = Random(f"backups-{seed}")
         configuration = draw_backup_policy(configuration, backup_random)
+        unequal = None if faults else draw_levels(configuration, Random(f"levels-{seed}"))
+        configuration, self._has_levels = unequal or configuration, bool(unequal)
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
         self._provokes_evictions = configuration.has_archive and backup_random.random() < 0.4
@@ -48,6 +51,7 @@ class Scenario:
         self._faults = faults or random.sample(all_faults, fault_count)
         self._faults = [*self._faults, *self._feature.faults * len(self._faults)]
         self._faults += [] if faults else list_backup_faults(configuration)
+        self._faults += LEVEL_FAULTS * self._has_levels
         self._injector = FaultInjector(self.simulation, random)
         witness_random = Random(f"witness-{seed}")
         has_witness = witness_random.random() < WITNESS_SHARE and not faults
@@ -86,6 +90,7 @@ class Scenario:
                 lasting_faults.enter_context(simulation.archive.fail_requests(random))
             await simulation.check_progress()
         await simulation.check_completion()
+        count_upper_work(simulation.monitor)
         if self._witness:
             await self._witness.check_completion()
         if self._provokes_evictions:
@@ -131,6 +136,8 @@ class Scenario:
         tasks = []
         if self._witness:
             tasks.append(asyncio.create_task(self._witness.inject_faults(self._injector)))
+        if self._has_levels:
+            tasks.append(asyncio.create_task(enable_levels(self._injector)))
         # Most seeds let the run start first, so that there is data to lose.
         await asyncio.sleep(random.uniform(0, 2))
         while loop.time() < end_seconds:
