@@ -22,9 +22,11 @@ def summarize_training(state: LedgerState) -> TrainingProgress:
         )
         duration_ms = commits[-1].committed_ms - final.committed_ms
         tokens_per_second = 1000 * step_tokens * local_step_count / duration_ms
+    newest = state.rounds.get(state.last_opened_round)
     return TrainingProgress(
         step_count,
         rate / 2**recipe.optimizer.rate_shift,
         step_tokens and step_tokens * state.lineage_local_step_count,
         tokens_per_second,
+        len(newest.upper_level.host_indexes) if newest and newest.upper_level else None,
     )
