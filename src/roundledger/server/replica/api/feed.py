@@ -126,5 +126,6 @@ class FeedService:
     async def read_range(self, first_index: int, last_index: int) -> tuple[bytes, ...]:
         if last_index < first_index:
             return ()
-        entries = await self._log.read_entries(first_index, MAX_REPLY_BYTES)
+        max_bytes = MAX_REPLY_BYTES if last_index > first_index else 1
+        entries = await self._log.read_entries(first_index, max_bytes)
         return tuple(entries[: last_index + 1 - first_index])
