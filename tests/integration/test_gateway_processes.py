@@ -1,4 +1,4 @@
-"""Gateway processes serve a replica's clients over TLS, are replaced, and end with it."""
+"""Gateway processes serve a node's clients over TLS, are replaced, and end with it."""
 
 import asyncio
 import signal
@@ -10,6 +10,7 @@ import psutil
 from roundledger.harness.local_run import start_local_run
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
+from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.config import SERVER_IDENTITY_FILE, NodeSettings
 from roundledger.server.replica.settings import ReplicaSettings
 from tests.cluster.support import SYNTHETIC_TRAINING, TIMEOUT_SECONDS, ProcessRun
@@ -28,7 +29,9 @@ SETTINGS = RunSettings(
         seal_when_complete=True,
     ),
     cluster=ClusterSettings(replica_count=1, beacon_length=4096, tls_on_loopback=True),
-    nodes=NodeSettings(replica=ReplicaSettings(gateway_count=2)),
+    nodes=NodeSettings(
+        replica=ReplicaSettings(gateway_count=2), aggregator=AggregatorSettings(gateway_count=1)
+    ),
 )
 
 
@@ -60,18 +63,24 @@ async def check_gateways(test_run):
     cluster = test_run.cluster
     port, replica = urlsplit(cluster.node_urls[NAME]).port, psutil.Process(cluster.get_pids()[NAME])
 
-    def count_clients(process):
+    def count_clients(process, port=port):
         connections = process.net_connections("tcp")
         return sum(item.laddr.port == port and bool(item.raddr) for item in connections)
 
     await wait_for_metrics(port, gateway_processes=2)
+    aggregator_port = urlsplit(cluster.node_urls["aggregator-0"]).port
+    await wait_for_metrics(aggregator_port, gateway_processes=1)
     await test_run.start_hosts(HOST_COUNT, is_auditor=True)
     await wait_for_rounds(test_run)
     gateways = replica.children()
     await wait_for_condition(lambda: all(map(count_clients, gateways)))
     await wait_for_metrics(port, http_connections=HOST_COUNT, gateway_cpu_seconds_total=0.01)
 
+    (aggregator_gateway,) = psutil.Process(cluster.get_pids()["aggregator-0"]).children()
+    assert count_clients(aggregator_gateway, aggregator_port)
+    aggregator_gateway.kill()
     gateways[0].kill()
+    await wait_for_metrics(aggregator_port, gateway_processes=1, gateway_restarts_total=1)
     await wait_for_metrics(port, gateway_processes=2, gateway_restarts_total=1)
     await wait_for_rounds(test_run)
     assert "gateway-" in cluster.nodes[NAME].log_path.read_text()

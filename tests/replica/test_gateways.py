@@ -13,7 +13,10 @@ from roundledger.protocol.api import participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
-from roundledger.server.replica.gateway import endpoints, sizing
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.gateway import sizing
+from roundledger.server.gateway.endpoints import RELAY_REQUEST
+from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.gateway.mirror import IDLE_INTERVAL_MS
 from tests.replica.cluster import AUDITOR, ReplicaCluster
 from tests.simulation.gateways import SimulatedGateways
@@ -91,7 +94,8 @@ def test_count_is_limited_by_the_machine(core_count, memory_gib, expected):
     ],
 )
 def test_count_follows_the_run_and_the_load(host_count, connection_count, core_shares, expected):
-    assert sizing.compute_needed_count(host_count, connection_count, core_shares) == expected
+    load = host_count, connection_count, core_shares
+    assert sizing.compute_needed_count(NodeRole.REPLICA, *load) == expected
 
 
 @simulate_gateways
@@ -113,7 +117,7 @@ async def test_polls_and_passes_are_not_relayed(cluster, name):
     reply = await cluster.call_gateway(name, participation.SUBMIT_PASSES, request)
     assert entries.RecordPasses(tuple(item.audit_pass for item in passes)) in commands
     assert reply.position.log_index > duties.position.log_index
-    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 0
+    assert cluster.call_counts[RELAY_REQUEST] == 0
 
 
 @simulate_gateways
@@ -233,7 +237,7 @@ async def test_repeated_enrollments_reach_the_replica_once(cluster, name):
     for _ in range(2):
         calls = (cluster.call_gateway(name, participation.ENROLL, request) for _ in range(20))
         assert {reply.participant_index for reply in await asyncio.gather(*calls)} == {9}
-    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 1
+    assert cluster.call_counts[RELAY_REQUEST] == 1
     forged = replace(enrollment, invite=replace(enrollment.invite, signature=bytes(64)))
     with pytest.raises(InvalidRequestError, match="signature"):
         await cluster.call_gateway(name, participation.ENROLL, participation.EnrollRequest(forged))
@@ -248,7 +252,7 @@ async def test_equal_reads_share_a_call(cluster, name):
     requests = [Read(min_log_index=index % 5) for index in range(500)]
     calls = (cluster.call_gateway(name, reads.GET_STATUS, request) for request in requests)
     assert {status.node_name for status in await asyncio.gather(*calls)} == {name}
-    assert cluster.call_counts[endpoints.RELAY_REQUEST] == 1
+    assert cluster.call_counts[RELAY_REQUEST] == 1
 
 
 @simulate_gateways

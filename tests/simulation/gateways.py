@@ -1,11 +1,14 @@
-"""The gateways of simulated replicas: processes that clients reach in their replica's place."""
+"""The gateways of simulated nodes: processes that clients reach in their node's place."""
 
 import asyncio
 import logging
 from random import Random
 
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.server.replica.gateway.node import Gateway
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.gateway.backend import AggregatorBackend
+from roundledger.server.aggregator.gateway.node import AggregatorGateway
+from roundledger.server.replica.gateway.node import ReplicaGateway
 from tests.simulation.network import SimulatedNetwork
 
 RESTART_DELAY_MS = 100
@@ -23,7 +26,7 @@ class SimulatedGateways:
     """`tolerates_error(name, error)` says whether a process of node `name` may raise `error`."""
 
     def __init__(self, cluster, count, tolerates_error=lambda name, error: False):
-        # By replica name, and then by gateway name: the gateway and its process.
+        # By node name, and then by gateway name: the gateway and its process.
         self.members = {}
         self.restart_count = 0
         # The loopback interface, which delays and reorders messages, and loses none.
@@ -34,11 +37,16 @@ class SimulatedGateways:
         self._count = count
         self._tolerates_error = tolerates_error
         self._random = cluster.create_random()
-        self._watchers = {}
+        self._watchers, self._request_limits = {}, {}
 
     def start_gateways(self, name, watch_service=lambda service: service):
-        """Call this whenever replica `name` has started."""
-        backend = self._cluster.nodes[name].gateway_backend
+        """Call this whenever node `name` has started."""
+        if name.startswith(NodeRole.REFEREE):
+            return
+        node = self._cluster.nodes[name]
+        is_replica = name.startswith(NodeRole.REPLICA)
+        backend = node.gateway_backend if is_replica else AggregatorBackend(node)
+        self._request_limits[name] = backend.list_request_limits()
         service = _BackendService(backend.service, lambda error: self._tolerates_error(name, error))
         self.network.attach(name, service, self._cluster.processes[name])
         self.members[name], self._watchers[name] = {}, watch_service
@@ -56,12 +64,12 @@ class SimulatedGateways:
         _, process = self.members[name].pop(gateway_name)
         process.kill()
         self._cluster.network.reset_connections(process)
-        # The timer ends with the replica's process.
+        # The timer ends with the node's process.
         arguments = RESTART_DELAY_MS / 1000, self._start_gateway, name, gateway_name
         self._cluster.processes[name].call(self._cluster.loop.call_later, *arguments)
 
     async def inject_faults(self):
-        """Kill and pause single gateways. A fault of a replica's process spares its gateways."""
+        """Kill and pause single gateways. A fault of a node's process spares its gateways."""
         random, loop = self._random, self._cluster.loop
         while True:
             await asyncio.sleep(random.expovariate(1))
@@ -82,10 +90,14 @@ class SimulatedGateways:
         process = cluster.loop.create_process(gateway_name)
         process.monotonic_offset_seconds = self._random.choice([0, 10, 100_000])
         transport = self.network.create_transport(gateway_name)
-        limits = cluster.nodes[name].gateway_backend.list_request_limits()
-        gateway = process.call(
-            Gateway, cluster.run, cluster.replica_settings, transport, name, limits
-        )
+        arguments = transport, name, self._request_limits[name]
+        if name.startswith(NodeRole.REPLICA):
+            gateway = process.call(
+                ReplicaGateway, cluster.run, cluster.replica_settings, *arguments
+            )
+        else:
+            random = Random(self._random.random())
+            gateway = process.call(AggregatorGateway, cluster.run, random, *arguments)
 
         async def run_gateway():
             try:

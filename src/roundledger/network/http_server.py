@@ -124,7 +124,7 @@ class HttpServer:
             if route := binding.endpoint.route:
                 create_handler = partial(self._create_handler, binding, route)
                 self._router.add_route(route.method, route.path, create_handler)
-                if route.is_round_traffic or route.yields_to_rounds:
+                if route.precedes_readers != (route.method == "POST"):
                     self._reclassified_routes.add_route(route.method, route.path, route)
 
     def add_page(self, path: str, build_page: Callable[[], Page | Awaitable[Page]]) -> None:

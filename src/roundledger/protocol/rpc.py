@@ -88,6 +88,10 @@ class Route:
     # The request must name its protocol version, because a wrong one could convict its sender.
     needs_version: bool = False
 
+    @property
+    def precedes_readers(self) -> bool:
+        return self.is_round_traffic or (self.method == "POST" and not self.yields_to_rounds)
+
 
 @dataclass(frozen=True, eq=False)
 class Endpoint(Generic[RequestT, ReplyT]):

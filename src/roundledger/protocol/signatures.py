@@ -7,7 +7,7 @@ import msgspec
 import nacl.bindings
 import nacl.exceptions
 
-from roundledger.protocol.digests import Digest, get_domain_prefix
+from roundledger.protocol.digests import Digest, get_domain_prefix, hash_values
 from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 
@@ -72,6 +72,11 @@ class SigningKey:
             _build_message(run_id, statement) + suffix, self._secret_key
         )
         return Signed(statement, signed_message[:SIGNATURE_BYTES] + suffix)
+
+
+def hash_verification(run_id: Digest, signed: Signed[StatementT], public_key: PublicKey) -> Digest:
+    """Return a digest of the inputs of `verify_signature`. Equal digests have equal results."""
+    return hash_values("signature-check", run_id, signed.body.DOMAIN, signed, public_key)
 
 
 def verify_signature(

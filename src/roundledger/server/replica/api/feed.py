@@ -12,12 +12,12 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.polls import ParkedPolls
-from roundledger.server.replica.api.shared_calls import SharedCalls
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.snapshots import StoredSnapshot
 from roundledger.server.replica.state.state_checks import StateChecker
+from roundledger.server.shared_calls import SharedCalls
 
 # A reply ends with the entry that reaches this size.
 MAX_REPLY_BYTES = 1024 * 1024

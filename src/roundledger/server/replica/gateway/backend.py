@@ -3,9 +3,10 @@
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.checksums import CheckedReply
-from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
-from roundledger.protocol.rpc import Service, caller_address, caller_node_name
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Service
+from roundledger.server.gateway.base import GatewayBackend
+from roundledger.server.gateway.endpoints import CALL_TIMEOUT_MS
 from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.feed import FeedService
@@ -19,7 +20,7 @@ from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
 
 
-class GatewayBackend:
+class ReplicaBackend(GatewayBackend):
     def __init__(
         self,
         public_service: Service,
@@ -31,7 +32,7 @@ class GatewayBackend:
         passes: PassMerger,
         deltas: AttachedDeltas,
     ) -> None:
-        self._public_service = public_service
+        super().__init__(public_service)
         self._cluster = cluster
         self._applier = applier
         self._state = applier.state
@@ -43,19 +44,12 @@ class GatewayBackend:
         self._changes = ChangeNotifier()
         applier.entry_listeners.append(lambda _: self._changes.notify())
         liveness.view_listeners.append(self._changes.notify)
-        self.service = Service(public_service.get_position)
         self.service.bind(endpoints.GET_SNAPSHOT, self._get_snapshot)
         self.service.bind(endpoints.FOLLOW_REPLICA, self._follow_replica)
         self.service.bind(endpoints.PASS_BARRIER, self._pass_barrier)
         self.service.bind(endpoints.REPORT_PRESENCES, self._add_presences)
         self.service.bind(endpoints.GET_DELTAS, self._get_deltas)
         self.service.bind(endpoints.RECORD_PASSES, self._record_passes)
-        self.service.bind(endpoints.RELAY_REQUEST, self.answer_client)
-
-    def list_request_limits(self) -> dict[str, int]:
-        """Return `max_request_bytes` by the name of each public endpoint."""
-        bindings = self._public_service.bindings.items()
-        return {name: item.max_request_bytes for name, item in bindings if item.endpoint.route}
 
     async def run(self) -> None:
         while True:
@@ -76,7 +70,7 @@ class GatewayBackend:
     async def _get_snapshot(self, _: Empty) -> StoredBytesReply:
         """It is encoded already. A gateway is part of this node, so it need not be confirmed."""
         checker = self._checker
-        await checker.changes.wait_until(lambda: checker.latest, endpoints.CALL_TIMEOUT_MS // 2)
+        await checker.changes.wait_until(lambda: checker.latest, CALL_TIMEOUT_MS // 2)
         if checker.latest is None:
             raise UnavailableError(f"{self._cluster.node_name} has not caught up yet")
         return StoredBytesReply(checker.latest.payload)
@@ -119,13 +113,3 @@ class GatewayBackend:
         reply = await self._passes.answer_proposal(request, Stage.FROM_GATEWAY)
         self._cluster.forks.require_activity(Activity.ADVANCE)
         return reply
-
-    async def answer_client(self, relayed: endpoints.RelayRequest) -> endpoints.RelayReply:
-        binding = self._public_service.bindings.get(relayed.endpoint_name)
-        if binding is None or binding.endpoint.route is None:
-            raise InvalidRequestError(f"a gateway may not relay {relayed.endpoint_name!r}")
-        caller_address.set(relayed.address)
-        caller_node_name.set("")
-        request = decode(relayed.encoded_request, binding.endpoint.request_type)
-        reply = await self._public_service.dispatch(binding.endpoint, request)
-        return endpoints.RelayReply(memoryview(encode(reply)))

@@ -11,8 +11,6 @@ from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.rpc import Endpoint
 from roundledger.server.replica.peer_api import StoredBytesReply
 
-# A replica that stalls for less delays its gateways' clients, as it would its own.
-CALL_TIMEOUT_MS = 10_000
 FOLLOW_WAIT_MS = 200
 
 
@@ -65,17 +63,6 @@ class DeltasReply(CheckedMessage, frozen=True):
     deltas: tuple[memoryview, ...]
 
 
-class RelayRequest(CheckedMessage, frozen=True):
-    endpoint_name: str
-    # See `caller_address`.
-    address: str
-    encoded_request: bytes
-
-
-class RelayReply(Message, frozen=True):
-    encoded_reply: memoryview
-
-
 GET_SNAPSHOT = Endpoint("gateway_snapshot", Empty, StoredBytesReply, "A recent state snapshot.")
 FOLLOW_REPLICA = Endpoint(
     "gateway_follow", FollowRequest, FollowReply, "Wait for applied entries or another view."
@@ -88,4 +75,3 @@ REPORT_PRESENCES = Endpoint(
 )
 GET_DELTAS = Endpoint("gateway_deltas", Empty, DeltasReply, "The head's deltas, if small.")
 RECORD_PASSES = Endpoint("gateway_passes", ProposeRequest, ProposeReply, "Log verified passes.")
-RELAY_REQUEST = Endpoint("gateway_relay", RelayRequest, RelayReply, "Answer a client's request.")

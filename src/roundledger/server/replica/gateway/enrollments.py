@@ -10,10 +10,10 @@ from roundledger.protocol.entries import Enroll
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.rpc import caller_address
 from roundledger.server.caching import SingleFlight
+from roundledger.server.gateway.relay import Relay
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.gateway.endpoints import Barrier
 from roundledger.server.replica.gateway.mirror import LedgerMirror
-from roundledger.server.replica.gateway.relay import Relay
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 
 

@@ -12,17 +12,17 @@ from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Transport
+from roundledger.server.gateway.endpoints import CALL_TIMEOUT_MS, RETRY_DELAY_MS
 from roundledger.server.replica.api.ledger_source import LedgerSource
-from roundledger.server.replica.api.shared_calls import SharedCalls
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS
 from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.shared_calls import SharedCalls
 from roundledger.server.state_digests import StateDigests
 from roundledger.server.waiting import ChangeNotifier
 
 # From the start of the call that returned a view. Afterwards, requests ask the replica first.
 VIEW_LIFETIME_MS = 3 * endpoints.FOLLOW_WAIT_MS
-RETRY_DELAY_MS = 20
 # A gateway without polls, such as a busy leader's, fetches entries only this often.
 IDLE_INTERVAL_MS = 400
 
@@ -63,7 +63,7 @@ class LedgerMirror(LedgerSource):
                     self._replica_name,
                     endpoints.FOLLOW_REPLICA,
                     request,
-                    timeout_ms=endpoints.CALL_TIMEOUT_MS,
+                    timeout_ms=CALL_TIMEOUT_MS,
                 )
             except RequestError as error:
                 self._update_view(replace(self.view, refusal=str(error)))
@@ -110,7 +110,7 @@ class LedgerMirror(LedgerSource):
             self._waiter_count -= 1
 
     async def _run_barrier(self, barrier: endpoints.Barrier) -> None:
-        timeout_ms, request = endpoints.CALL_TIMEOUT_MS, endpoints.BarrierRequest(barrier)
+        timeout_ms, request = CALL_TIMEOUT_MS, endpoints.BarrierRequest(barrier)
         refresh_number = self._start_refresh()
         try:
             reply = await self._transport.call(

@@ -5,13 +5,16 @@ from functools import partial
 from typing import Any
 
 from roundledger.concurrency import retry_until_success
-from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES, SUBMIT_PASSES
+from roundledger.protocol.api.participation import ENROLL, POLL_DUTIES
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position, RequestError
-from roundledger.protocol.rpc import CheckedTransport, Endpoint, Service, Transport
+from roundledger.protocol.rpc import Endpoint, Service, Transport
+from roundledger.protocol.signatures import PublicKey
+from roundledger.server.gateway.base import Gateway
+from roundledger.server.gateway.endpoints import RETRY_DELAY_MS
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.api.attached_deltas import DeltaCache
 from roundledger.server.replica.api.duties import DutyService
@@ -19,16 +22,16 @@ from roundledger.server.replica.api.pass_batches import PassMerger
 from roundledger.server.replica.api.passes import PassService
 from roundledger.server.replica.gateway import endpoints
 from roundledger.server.replica.gateway.enrollments import EnrollmentFilter
-from roundledger.server.replica.gateway.mirror import RETRY_DELAY_MS, LedgerMirror
-from roundledger.server.replica.gateway.relay import Relay
+from roundledger.server.replica.gateway.mirror import LedgerMirror
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.liveness import FULL_REPORT_INTERVAL_MS, PollTracker
 from roundledger.server.replica.peer_api import LeaderView
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import decode_snapshot
+from roundledger.server.serving import find_active_key
 
 
-class Gateway:
+class ReplicaGateway(Gateway):
     """Until it has a current copy of the state, it relays polls and passes too."""
 
     def __init__(
@@ -39,27 +42,23 @@ class Gateway:
         replica_name: str,
         request_limits: dict[str, int],
     ) -> None:
+        super().__init__(transport, replica_name, request_limits)
         self.mirror: LedgerMirror | None = None
-        self.replica_name = replica_name
         self._run = run
         self._settings = settings
-        self._transport = CheckedTransport(transport)
-        self._relay = Relay(transport, replica_name)
         self._duties: DutyService | None = None
         self._limiters: list[KeyLimiter] = []
-        self.service = Service(self._get_position)
         # Its positions are checked against the copy. The replica has checked the relayed ones.
         self._local_service = Service(
             self._get_position, lambda: self.mirror.applied_index if self.mirror else 0
         )
-        for endpoint in list_public_endpoints():
-            if max_bytes := request_limits.get(endpoint.name):
-                is_local = endpoint in (ENROLL, POLL_DUTIES, SUBMIT_PASSES)
-                handler = self._serve_request if is_local else self._relay.relay_request
-                self.service.bind(endpoint, partial(handler, endpoint), max_request_bytes=max_bytes)
 
-    def count_parked_polls(self) -> int:
-        return self._duties.count_parked_polls() if self._duties else 0
+    def find_key(self, participant_index: ParticipantIndex) -> PublicKey | None:
+        return find_active_key(self.mirror.state, participant_index) if self.mirror else None
+
+    def collect_metrics(self) -> dict[str, float]:
+        poll_count = self._duties.count_parked_polls() if self._duties else 0
+        return {"roundledger_replica_parked_polls": poll_count}
 
     def divide_limits(self, process_count: int) -> None:
         for limiter in self._limiters:
@@ -67,16 +66,16 @@ class Gateway:
 
     async def run(self) -> None:
         snapshot = await retry_until_success(
-            partial(self.call_replica, endpoints.GET_SNAPSHOT, Empty()),
+            partial(self.call_node, endpoints.GET_SNAPSHOT, Empty()),
             RequestError,
             RETRY_DELAY_MS,
         )
         state = decode_snapshot(self._run, snapshot.data).state
         del snapshot
-        mirror = LedgerMirror(state, self._transport, self.replica_name, self._settings)
+        mirror = LedgerMirror(state, self._transport, self.node_name, self._settings)
         polls, deltas = _RelayedPolls(self, mirror), _RelayedDeltas(self, self._run)
         duties = self._duties = DutyService(mirror, polls, deltas)
-        merger = PassMerger(mirror, partial(self.call_replica, endpoints.RECORD_PASSES))
+        merger = PassMerger(mirror, partial(self.call_node, endpoints.RECORD_PASSES))
         signatures = SignatureCache(self._run, state)
         passes = PassService(mirror, signatures, merger)
         enrollments = EnrollmentFilter(mirror, signatures, self._relay)
@@ -90,18 +89,17 @@ class Gateway:
             tasks.create_task(polls.send_reports())
             tasks.create_task(mirror.run(polls.has_polls))
 
-    async def call_replica(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
-        return await self._transport.call(
-            self.replica_name, endpoint, request, timeout_ms=endpoints.CALL_TIMEOUT_MS
-        )
-
     def _get_position(self) -> Position:
         return self.mirror.state.position if self.mirror else Position(0, 0)
 
     async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
-        if not (self.mirror and self.mirror.has_caught_up):
-            return await self._relay.relay_request(endpoint, request)
-        return await self._local_service.dispatch(endpoint, request)
+        if (
+            self.mirror
+            and self.mirror.has_caught_up
+            and endpoint.name in self._local_service.bindings
+        ):
+            return await self._local_service.dispatch(endpoint, request)
+        return await self._relay.relay_request(endpoint, request)
 
 
 class _RelayedPolls(PollTracker):
@@ -126,7 +124,7 @@ class _RelayedPolls(PollTracker):
         try:
             if presences:
                 report = endpoints.PresenceReport(presences)
-                await self._gateway.call_replica(endpoints.REPORT_PRESENCES, report)
+                await self._gateway.call_node(endpoints.REPORT_PRESENCES, report)
         except RequestError:
             return False
         return True
@@ -139,7 +137,7 @@ class _RelayedDeltas(DeltaCache):
 
     async def fetch_deltas(self, commit: CommittedRound, host_count: int) -> None:
         try:
-            reply = await self._gateway.call_replica(endpoints.GET_DELTAS, Empty())
+            reply = await self._gateway.call_node(endpoints.GET_DELTAS, Empty())
         except RequestError:
             return  # Hosts download the deltas themselves.
         self.digests, self.deltas = reply.digests, reply.deltas

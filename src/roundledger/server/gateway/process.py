@@ -1,4 +1,4 @@
-"""The process of one gateway. Its replica starts it, and writes a `GatewaySetup` to its input."""
+"""The process of one gateway. Its node starts it, and writes a `GatewaySetup` to its input."""
 
 import asyncio
 import logging
@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from random import SystemRandom
 
 import psutil
 import uvloop
@@ -26,27 +27,27 @@ from roundledger.network.settings import PeerSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.identifiers import ParticipantIndex
-from roundledger.protocol.manifest import verify_manifest
+from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.replies import RequestError
-from roundledger.protocol.signatures import PublicKey, SigningKey
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import SigningKey
 from roundledger.server import serving
 from roundledger.server.constants import Constants
 from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.garbage_collection import collect_garbage_periodically
+from roundledger.server.gateway import control
+from roundledger.server.gateway.base import Gateway
+from roundledger.server.gateway.endpoints import CALL_TIMEOUT_MS
+from roundledger.server.gateway.handoff import receive_connections
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.problems import ProblemRegistry
-from roundledger.server.replica.gateway import control
-from roundledger.server.replica.gateway.endpoints import CALL_TIMEOUT_MS
-from roundledger.server.replica.gateway.handoff import receive_connections
-from roundledger.server.replica.gateway.node import Gateway
 from roundledger.server.stalls import StallMeter
 from roundledger.server.telemetry import configure_logging
 
-# When the cores are full, the replica gets twice the time of each of its gateways.
+# When the cores are full, the node gets twice the time of each of its gateways.
 NICENESS = 3
 
-logger = logging.getLogger("roundledger.server.replica.gateway.process")
+logger = logging.getLogger("roundledger.server.gateway.process")
 
 
 def _load_certificate(setup: control.CertificateSetup) -> ServerCertificate:
@@ -54,6 +55,19 @@ def _load_certificate(setup: control.CertificateSetup) -> ServerCertificate:
     if certificate.encode_leaf() != setup.leaf:
         raise ConfigurationError(f"{setup.chain_path} is not the certificate that the node serves")
     return certificate
+
+
+def _create_gateway(run: Run, setup: control.GatewaySetup, transport: PeerTransport) -> Gateway:
+    """A process imports only the code of its role."""
+    arguments = transport, setup.node_name, setup.request_limits
+    if setup.role is NodeRole.AGGREGATOR:
+        from roundledger.server.aggregator.gateway.node import AggregatorGateway
+
+        return AggregatorGateway(run, SystemRandom(), *arguments)
+    from roundledger.server.replica.gateway.node import ReplicaGateway
+
+    load_imported_kernels()
+    return ReplicaGateway(run, setup.replica_settings, *arguments)
 
 
 async def _report_load(
@@ -64,42 +78,42 @@ async def _report_load(
 ) -> None:
     process = psutil.Process()
     while True:
-        metrics = server.collect_metrics() | {
-            "roundledger_replica_parked_polls": gateway.count_parked_polls(),
+        metrics = {
+            **server.collect_metrics(),
+            **gateway.collect_metrics(),
             "roundledger_gateway_cpu_seconds_total": time.process_time(),
             "roundledger_gateway_resident_bytes": process.memory_info().rss,
             "roundledger_gateway_longest_stall_seconds": stalls.get_longest_seconds(),
         }
         with suppress(RequestError):
-            share = await gateway.call_replica(control.REPORT_LOAD, control.LoadReport(metrics))
+            share = await gateway.call_node(control.REPORT_LOAD, control.LoadReport(metrics))
             apply_share(share)
         await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
 
 
 async def _serve_clients(setup: control.GatewaySetup) -> None:
-    run, name = verify_manifest(setup.manifest, setup.manifest.body.owner_key), setup.replica_name
+    run, name = verify_manifest(setup.manifest, setup.manifest.body.owner_key), setup.node_name
     key = SigningKey(setup.gateway_seed)
-    identity = PeerIdentity(run.run_id, setup.gateway_name, key, {name: setup.replica_key})
+    identity = PeerIdentity(run.run_id, setup.gateway_name, key, {name: setup.node_key})
     peer_settings = PeerSettings(silence_timeout_ms=CALL_TIMEOUT_MS)
-    transport = PeerTransport({name: setup.replica_address}, identity, peer_settings, None)
-    gateway = Gateway(run, setup.replica_settings, transport, name, setup.request_limits)
-
-    def find_key(index: ParticipantIndex) -> PublicKey | None:
-        return serving.find_active_key(gateway.mirror.state, index) if gateway.mirror else None
+    transport = PeerTransport({name: setup.node_address}, identity, peer_settings, None)
+    gateway = _create_gateway(run, setup, transport)
 
     async def fetch_metrics() -> Page:
-        reply = await gateway.call_replica(control.GET_METRICS, Empty())
+        reply = await gateway.call_node(control.GET_METRICS, Empty())
         return Page(reply.body, reply.header_lines)
 
-    server = HttpServer(gateway.service, setup.http_settings, run.run_id, find_key)
+    server = HttpServer(gateway.service, setup.http_settings, run.run_id, gateway.find_key)
     server.add_page("/metrics", fetch_metrics)
     server.add_page(OPENAPI_PATH, build_openapi_page)
-    add_dashboard_routes(server, node_urls := dict(setup.node_urls))
+    node_urls = dict(setup.node_urls)
+    if setup.role is NodeRole.REPLICA:
+        add_dashboard_routes(server, node_urls)
     certificate, watchers, reload_requested = None, [], asyncio.Event()
     if setup.certificate:
         certificate = _load_certificate(setup.certificate)
         interval_ms, use_context = setup.certificate.check_interval_ms, server.replace_tls_context
-        # The replica reports the problems of these files.
+        # The node reports the problems of these files.
         problems = ProblemRegistry()
         watchers = [certificate.watch_files(reload_requested, interval_ms, problems, use_context)]
 
@@ -135,12 +149,11 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
 
 def main() -> None:
     setup = decode(sys.stdin.buffer.read(), control.GatewaySetup)
-    exit_with_parent(setup.replica_pid)
+    exit_with_parent(setup.node_pid)
     os.nice(NICENESS)
-    configure_logging(f"{setup.replica_name}/{setup.gateway_name}")
+    configure_logging(f"{setup.node_name}/{setup.gateway_name}")
     logging.getLogger("roundledger.network").setLevel(logging.WARNING)
     runtime.skip_exit_collection()
-    load_imported_kernels()
     try:
         uvloop.run(_serve_clients(setup))
     except Exception:

@@ -1,4 +1,4 @@
-"""One gateway process, as its replica sees it."""
+"""One gateway process, as its node sees it."""
 
 import asyncio
 import socket
@@ -12,10 +12,10 @@ from typing import IO, cast
 from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
 from roundledger.network.listener import wait_until_readable
 from roundledger.protocol.encoding import encode
-from roundledger.server.replica.gateway.control import LOAD_INTERVAL_MS, GatewaySetup
-from roundledger.server.replica.gateway.handoff import ConnectionSender
+from roundledger.server.gateway.control import LOAD_INTERVAL_MS, GatewaySetup
+from roundledger.server.gateway.handoff import ConnectionSender
 
-PROCESS_MODULE = "roundledger.server.replica.gateway.process"
+PROCESS_MODULE = "roundledger.server.gateway.process"
 CONNECTIONS_METRIC = "roundledger_http_connections"
 CPU_METRIC = "roundledger_gateway_cpu_seconds_total"
 # Both count intervals without a load report, so a pause of the whole node does not count.
@@ -63,7 +63,7 @@ class GatewayChild:
         """Return why the process ended. `build_setup` takes the descriptor of its channel."""
         with self._channel, self._child_channel:
             descriptor = self._child_channel.fileno()
-            # Unlike the event loop's own spawn, this does not copy the replica's page tables.
+            # Unlike the event loop's own spawn, this does not copy the node's page tables.
             process = subprocess.Popen(  # noqa: ASYNC220
                 [sys.executable, "-P", "-m", PROCESS_MODULE],
                 stdin=subprocess.PIPE,

@@ -9,7 +9,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from typing import Protocol
+from typing import TYPE_CHECKING, cast
 
 from msgspec.structs import replace
 
@@ -25,20 +25,23 @@ from roundledger.network.http_server import HttpServer
 from roundledger.network.peer_handshake import PeerIdentity
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.scheduler import FairScheduler
-from roundledger.network.settings import HttpSettings, PeerSettings
+from roundledger.network.settings import PeerSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
 from roundledger.protocol.signatures import KeySeed, SigningKey
+from roundledger.server.config import NodeConfig
+from roundledger.server.gateway import control, endpoints, sizing
+from roundledger.server.gateway.base import GatewayBackend
+from roundledger.server.gateway.child import GatewayChild
 from roundledger.server.health.certificate import ServerCertificate
-from roundledger.server.health.settings import HealthSettings
-from roundledger.server.node import NodeContext
-from roundledger.server.replica.gateway import control, endpoints, sizing
-from roundledger.server.replica.gateway.child import GatewayChild
-from roundledger.server.replica.node import Replica
-from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.node import Node, NodeContext
 from roundledger.server.serving import count_memory_connections
+
+if TYPE_CHECKING:
+    from roundledger.server.replica.node import Replica
 
 MIN_RESTART_DELAY_MS = 100
 MAX_RESTART_DELAY_MS = 60_000
@@ -52,39 +55,43 @@ _RATE_METRIC = "roundledger_link_bytes_per_second"
 logger = logging.getLogger(__name__)
 
 
-class ProcessSettings(Protocol):
-    """The tables of node.toml that a gateway uses."""
-
-    @property
-    def http(self) -> HttpSettings: ...
-
-    @property
-    def health(self) -> HealthSettings: ...
-
-    @property
-    def replica(self) -> ReplicaSettings: ...
-
-
 def _draw_seed() -> KeySeed:
     return KeySeed(secrets.token_bytes(32))
 
 
+def _create_backend(node: Node, role: NodeRole) -> GatewayBackend:
+    if role is NodeRole.REPLICA:
+        return cast("Replica", node).gateway_backend
+    from roundledger.server.aggregator.gateway.backend import AggregatorBackend
+
+    return AggregatorBackend(node)
+
+
 class GatewayPool:
-    """The replica's own `server` keeps each connection that no gateway can take."""
+    """The node's own `server` keeps each connection that no gateway can take."""
 
     def __init__(
         self,
-        replica: Replica,
+        node: Node,
         context: NodeContext,
-        settings: ProcessSettings,
+        config: NodeConfig,
         server: HttpServer,
         certificate: ServerCertificate | None,
         build_metrics_page: Callable[[], Page],
     ) -> None:
-        self._replica = replica
+        """`node` is a replica or an aggregator."""
+        self._node = node
+        self._backend = _create_backend(node, config.role)
         self._context = context
-        self._settings = settings
-        self._node_name = NodeRole.REPLICA.format_name(context.node_index)
+        self._settings = settings = config.settings
+        self._role, self._node_name = config.role, config.node_name
+        self._fixed_count = settings.replica.gateway_count
+        if config.role is NodeRole.AGGREGATOR:
+            self._fixed_count = settings.aggregator.gateway_count
+            upload_bytes = node.service.bindings[UPLOAD_STRIPE.name].max_request_bytes
+            # One process must pace both the relays and the downloads of a configured link.
+            if upload_bytes > sizing.MAX_UPLOAD_BYTES or settings.http.link_bytes_per_second:
+                self._fixed_count = self._fixed_count or 0
         self._server = server
         self._certificate = certificate
         self._build_metrics_page = build_metrics_page
@@ -96,18 +103,20 @@ class GatewayPool:
         self._gateway_count = self._restart_count = 0
         self._children: dict[str, GatewayChild] = {}
         self._ended_counters: Counter[str] = Counter()
-        # By the HTTP method. Relayed requests take turns as they would at `server`.
+        # By whether they are round traffic. Relayed requests take turns as they would at `server`.
         self._schedulers = {
-            "GET": FairScheduler(READER_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
-            "POST": FairScheduler(ROUND_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
+            False: FairScheduler(READER_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
+            True: FairScheduler(ROUND_REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION),
         }
-        self._service = replica.gateway_backend.service
+        self._service = self._backend.service
         self._service.bind(endpoints.RELAY_REQUEST, self._schedule_request)
         self._service.bind(control.REPORT_LOAD, self._record_load)
         self._service.bind(control.GET_METRICS, self._get_metrics)
         server.listener.divert_connection = self._divert_connection
 
     async def run(self) -> None:
+        if self._fixed_count == 0:
+            await asyncio.Event().wait()
         while not self._count_needed_gateways():  # noqa: ASYNC110
             await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
         listener = socket.create_server(("127.0.0.1", 0))
@@ -125,7 +134,7 @@ class GatewayPool:
                 await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
 
     def add_metrics(self, metrics: dict[str, float]) -> dict[str, float]:
-        """Return the replica's own `metrics` plus the latest ones of its gateways."""
+        """Return the node's own `metrics` plus the latest ones of its gateways."""
         totals = Counter(metrics)
         totals.update(self._ended_counters)
         for child in self._children.values():
@@ -139,10 +148,11 @@ class GatewayPool:
         }
 
     def _count_needed_gateways(self) -> int:
-        if (count := self._settings.replica.gateway_count) is not None:
-            return count
-        state, children = self._replica.state, self._children.values()
+        if self._fixed_count is not None:
+            return self._fixed_count
+        state, children = self._node.state, self._children.values()
         count = sizing.compute_needed_count(
+            self._role,
             max(state.policy.start_host_count, len(state.active_hosts), len(state.active_auditors)),
             self._server.count_connections() + sum(child.connection_count for child in children),
             [child.compute_core_share() for child in children],
@@ -198,16 +208,17 @@ class GatewayPool:
         return control.GatewaySetup(
             manifest=self._context.run.signed_manifest,
             node_urls=self._context.node_urls,
-            replica_name=self._node_name,
-            replica_address=address,
-            replica_key=self._identity.key.public_key,
+            role=self._role,
+            node_name=self._node_name,
+            node_address=address,
+            node_key=self._identity.key.public_key,
             gateway_name=name,
             gateway_seed=seed,
-            replica_pid=os.getpid(),
+            node_pid=os.getpid(),
             channel_descriptor=descriptor,
             replica_settings=settings.replica,
             http_settings=replace(settings.http, max_connections=max_connections),
-            request_limits=self._replica.gateway_backend.list_request_limits(),
+            request_limits=self._backend.list_request_limits(),
             certificate=certificate_setup,
         )
 
@@ -232,15 +243,15 @@ class GatewayPool:
         )
 
     async def _get_metrics(self, _: Empty) -> control.PageReply:
-        await self._schedulers["GET"].wait_for_turn(caller_node_name.get())
+        await self._schedulers[False].wait_for_turn(caller_node_name.get())
         page = self._build_metrics_page()
         return control.PageReply(page.body, page.header_lines)
 
     async def _schedule_request(self, request: endpoints.RelayRequest) -> endpoints.RelayReply:
-        binding = self._replica.service.bindings.get(request.endpoint_name)
+        binding = self._node.service.bindings.get(request.endpoint_name)
         # Equal reads of the status are shared, and it must show an overload while that lasts.
         if binding and (route := binding.endpoint.route) and binding.endpoint is not GET_STATUS:
-            scheduler = self._schedulers[route.method]
+            scheduler = self._schedulers[route.precedes_readers]
             if not scheduler.try_start_turn(request.address):
                 await scheduler.wait_for_turn(request.address)
-        return await self._replica.gateway_backend.answer_client(request)
+        return await self._backend.answer_client(request)

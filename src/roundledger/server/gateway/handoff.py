@@ -1,4 +1,4 @@
-"""Passes accepted connections from a replica to a gateway, over a Unix socket."""
+"""Passes accepted connections from a node to a gateway, over a Unix socket."""
 
 import asyncio
 import socket

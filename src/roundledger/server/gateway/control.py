@@ -1,10 +1,10 @@
-"""How a replica starts a gateway process, and steers its load."""
+"""How a node starts a gateway process, and steers its load."""
 
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.manifest import SignedManifest
-from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.rpc import Endpoint, NodeRole
 from roundledger.protocol.signatures import KeySeed, PublicKey
 from roundledger.server.replica.settings import ReplicaSettings
 
@@ -14,22 +14,23 @@ LOAD_INTERVAL_MS = 500
 class CertificateSetup(Message, frozen=True):
     chain_path: str
     key_path: str
-    # The one that the replica serves. The files may hold one that it has refused.
+    # The one that the node serves. The files may hold one that it has refused.
     leaf: bytes
     check_interval_ms: Positive
 
 
 class GatewaySetup(Message, frozen=True):
-    """The standard input of a gateway. Its keys serve only its connection to the replica."""
+    """The standard input of a gateway. Its keys serve only its connection to the node."""
 
     manifest: SignedManifest
     node_urls: dict[str, str]
-    replica_name: str
-    replica_address: str
-    replica_key: PublicKey
+    role: NodeRole
+    node_name: str
+    node_address: str
+    node_key: PublicKey
     gateway_name: str
     gateway_seed: KeySeed
-    replica_pid: Positive
+    node_pid: Positive
     channel_descriptor: Unsigned
     replica_settings: ReplicaSettings
     http_settings: HttpSettings

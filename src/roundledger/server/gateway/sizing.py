@@ -1,11 +1,14 @@
-"""How many gateways a replica runs. Each one costs memory, and follows the whole ledger."""
+"""How many gateways a node runs. Each costs memory, and a replica's follows the whole ledger."""
 
 from collections.abc import Sequence
 
 from roundledger.protocol.encoding import MEBIBYTE
+from roundledger.protocol.rpc import NodeRole
 
 MIN_CLIENT_COUNT = 2_000
-HOSTS_PER_GATEWAY = 4_000
+HOSTS_PER_GATEWAY = {NodeRole.REPLICA: 4_000, NodeRole.AGGREGATOR: 12_000}
+# An aggregator would spend more on the second copy of a larger upload than it saves.
+MAX_UPLOAD_BYTES = 256 * 1024
 # Most connections are idle, so only their descriptors count.
 CONNECTIONS_PER_GATEWAY = 6_000
 # Gateways that wait for a core stay below this, and another one would only delay consensus.
@@ -26,14 +29,14 @@ def compute_max_count(core_count: int, memory_bytes: int) -> int:
 
 
 def compute_needed_count(
-    host_count: int, connection_count: int, core_shares: Sequence[float]
+    role: NodeRole, host_count: int, connection_count: int, core_shares: Sequence[float]
 ) -> int:
     """`core_shares` has the recent use of a core by each gateway, or 0 while it starts."""
     if max(host_count, connection_count) < MIN_CLIENT_COUNT:
         return 0
     are_all_busy = min(core_shares, default=0) > BUSY_CORE_SHARE
     return 1 + max(
-        host_count // HOSTS_PER_GATEWAY,
+        host_count // HOSTS_PER_GATEWAY[role],
         connection_count // CONNECTIONS_PER_GATEWAY,
         len(core_shares) if are_all_busy else 0,
     )

@@ -1,31 +1,34 @@
-"""Passes a client's request on to the replica. Equal reads share one call."""
+"""Passes a client's request on to the gateway's node. Equal reads share one call."""
 
 from typing import Any
 
 from msgspec.structs import replace
 
 from roundledger.protocol.api.common import MAX_WAIT_MS, Read
+from roundledger.protocol.api.stripes import RangeRead
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, caller_address
+from roundledger.server.gateway import endpoints
 from roundledger.server.key_limits import MAX_DELAY_MS
-from roundledger.server.replica.api.shared_calls import SharedCalls
-from roundledger.server.replica.gateway import endpoints
+from roundledger.server.shared_calls import SharedCalls
 
 TIMEOUT_MS = MAX_WAIT_MS + MAX_DELAY_MS + endpoints.CALL_TIMEOUT_MS
 
 
 class Relay:
-    def __init__(self, transport: Transport, replica_name: str) -> None:
+    def __init__(self, transport: Transport, node_name: str) -> None:
         self._transport = transport
-        self._replica_name = replica_name
-        self._reads: SharedCalls[tuple[Endpoint[Any, Any], Read], Any] = SharedCalls(
+        self._node_name = node_name
+        self._reads: SharedCalls[tuple[Endpoint[Any, Any], Read | RangeRead], Any] = SharedCalls(
             lambda key: self._send_request(*key)
         )
 
     async def relay_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         """Readers differ in `min_log_index`, and nearly every reply satisfies all of them."""
+        if isinstance(request, RangeRead):
+            return await self._reads.join_call((endpoint, request))
         if isinstance(request, Read) and not getattr(request, "wait_ms", 0):
             try:
                 reply = await self._reads.join_call((endpoint, replace(request, min_log_index=0)))
@@ -43,9 +46,9 @@ class Relay:
     ) -> ReplyT:
         relayed = endpoints.RelayRequest(endpoint.name, caller_address.get(), encode(request))
         reply = await self._transport.call(
-            self._replica_name, endpoints.RELAY_REQUEST, relayed, timeout_ms=TIMEOUT_MS
+            self._node_name, endpoints.RELAY_REQUEST, relayed, timeout_ms=TIMEOUT_MS
         )
         try:
             return decode(reply.encoded_reply, endpoint.reply_type)
         except DecodingError as error:  # It is no fault of the client.
-            raise UnavailableError(f"{self._replica_name}: {error}") from error
+            raise UnavailableError(f"{self._node_name}: {error}") from error

@@ -1,0 +1,65 @@
+"""The calls of a gateway to its aggregator.
+
+Uploads travel in batches, and so do their outcomes, which end at different times. An *outbox* holds
+the outcomes until the gateway takes them.
+"""
+
+from contextvars import ContextVar
+
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.stripes import StripeUpload, UploadReply
+from roundledger.protocol.checksums import CheckedMessage
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import BulkMessage, Message, Unsigned
+from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.replies import ErrorReply
+from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.signatures import PublicKey
+
+OUTCOME_WAIT_MS = 1_000
+
+# During an upload: its `ForwardedUpload.verified_digest`.
+verified_digest: ContextVar[Digest | None] = ContextVar("verified_digest", default=None)
+
+
+class KeysRequest(Message, frozen=True):
+    known_version: tuple[int, ...]
+
+
+class KeysReply(CheckedMessage, frozen=True):
+    version: tuple[int, ...]
+    # Those whose credentials count. None if the version is the known one.
+    keys: tuple[tuple[ParticipantIndex, PublicKey], ...] | None
+
+
+class ForwardedUpload(Message, frozen=True):
+    number: Unsigned
+    # See `caller_address`.
+    address: str
+    # Its payload is empty.
+    upload: StripeUpload
+    # From `hash_verification`, if the gateway has verified the header's signature.
+    verified_digest: Digest | None
+
+
+class UploadBatch(BulkMessage, frozen=True):
+    outbox_id: Unsigned
+    uploads: tuple[ForwardedUpload, ...]
+    payloads: tuple[memoryview, ...]
+
+
+class OutcomesRequest(CheckedMessage, frozen=True):
+    outbox_id: Unsigned
+
+
+class OutcomesReply(CheckedMessage, frozen=True):
+    # Each with the number of its upload.
+    replies: list[tuple[int, UploadReply]]
+    errors: list[tuple[int, ErrorReply]]
+
+
+GET_KEYS = Endpoint("gateway_keys", KeysRequest, KeysReply, "The active participants' keys.")
+START_UPLOADS = Endpoint("gateway_uploads", UploadBatch, Empty, "Start handling clients' uploads.")
+TAKE_OUTCOMES = Endpoint(
+    "gateway_outcomes", OutcomesRequest, OutcomesReply, "Wait for the ends of started uploads."
+)

@@ -1,0 +1,164 @@
+"""Takes TLS, HTTP and signatures off an aggregator's event loop. It has no copy of the ledger.
+
+See journal/aggregator-gateways.md.
+"""
+
+import asyncio
+from collections import OrderedDict, deque
+from contextlib import suppress
+from itertools import count
+from random import Random
+from typing import Any, NamedTuple, NoReturn
+
+from msgspec.structs import replace
+
+from roundledger.concurrency import run_concurrently
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload, UploadReply
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import ErrorReply, RequestError, UnavailableError, build_error
+from roundledger.protocol.rpc import Endpoint, Transport, caller_address
+from roundledger.protocol.signatures import PublicKey, hash_verification, verify_signature
+from roundledger.server.aggregator.gateway import endpoints
+from roundledger.server.gateway.base import Gateway
+
+# The aggregator verifies the signatures of newer keys itself.
+KEY_INTERVAL_MS = 1_000
+# A call costs the aggregator about as much as an upload, so calls wait this long for more.
+CALL_INTERVAL_MS = 20
+MAX_BATCH_COUNT = 48
+MAX_BATCH_BYTES = 4 * MEBIBYTE
+MAX_CONCURRENT_BATCHES = 2
+
+_Outcome = asyncio.Future[UploadReply | ErrorReply]
+
+
+class _QueuedUpload(NamedTuple):
+    forwarded: endpoints.ForwardedUpload
+    payload: memoryview
+    outcome: _Outcome
+
+
+class AggregatorGateway(Gateway):
+    def __init__(
+        self,
+        run: Run,
+        random: Random,
+        transport: Transport,
+        aggregator_name: str,
+        request_limits: dict[str, int],
+    ) -> None:
+        super().__init__(transport, aggregator_name, request_limits)
+        self._run_id = run.run_id
+        self._random = random
+        self._keys: dict[ParticipantIndex, PublicKey] = {}
+        self._numbers = count()
+        self._outbox_id = random.randrange(MAX_INTEGER)
+        # By client address, which take turns.
+        self._queues: OrderedDict[str, deque[_QueuedUpload]] = OrderedDict()
+        # By the number of each upload that was sent for the present outbox.
+        self._outcomes: dict[int, _Outcome] = {}
+        self._has_queued, self._has_sent = asyncio.Event(), asyncio.Event()
+
+    async def run(self) -> None:
+        senders = (self._send_batches() for _ in range(MAX_CONCURRENT_BATCHES))
+        await run_concurrently([self._follow_keys(), self._take_outcomes(), *senders])
+
+    def find_key(self, participant_index: ParticipantIndex) -> PublicKey | None:
+        return self._keys.get(participant_index)
+
+    async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
+        if endpoint is UPLOAD_STRIPE:
+            return await self._forward_upload(request)
+        return await self._relay.relay_request(endpoint, request)
+
+    async def _follow_keys(self) -> NoReturn:
+        version: tuple[int, ...] = ()
+        while True:
+            with suppress(RequestError):
+                reply = await self.call_node(endpoints.GET_KEYS, endpoints.KeysRequest(version))
+                if reply.keys is not None:
+                    version, self._keys = reply.version, dict(reply.keys)
+            await asyncio.sleep(KEY_INTERVAL_MS / 1000)
+
+    def _verify_header(self, header: SignedHeader) -> Digest | None:
+        """A failure decides nothing, because this copy of the key may be wrong."""
+        if key := self._keys.get(header.body.executor_index):
+            digest = hash_verification(self._run_id, header, key)
+            with suppress(VerificationError):
+                verify_signature(self._run_id, header, key)
+                return digest
+        return None
+
+    async def _forward_upload(self, upload: StripeUpload) -> UploadReply:
+        address, outcome = caller_address.get(), asyncio.get_running_loop().create_future()
+        forwarded = endpoints.ForwardedUpload(
+            next(self._numbers),
+            address,
+            replace(upload, payload=memoryview(b"")),
+            self._verify_header(upload.header),
+        )
+        queued = _QueuedUpload(forwarded, upload.payload, outcome)
+        self._queues.setdefault(address, deque()).append(queued)
+        self._has_queued.set()
+        if isinstance(result := await outcome, UploadReply):
+            return result
+        raise build_error(result)
+
+    def _take_batch(self) -> endpoints.UploadBatch:
+        items: list[_QueuedUpload] = []
+        batch_bytes = 0
+        while self._queues and len(items) < MAX_BATCH_COUNT and batch_bytes < MAX_BATCH_BYTES:
+            address, queue = self._queues.popitem(last=False)
+            items.append(item := queue.popleft())
+            batch_bytes += len(item.payload)
+            self._outcomes[item.forwarded.number] = item.outcome
+            if queue:
+                self._queues[address] = queue
+        uploads, payloads, _ = zip(*items, strict=True)
+        return endpoints.UploadBatch(self._outbox_id, uploads, payloads)
+
+    async def _send_batches(self) -> NoReturn:
+        while True:
+            while not self._queues:
+                self._has_queued.clear()
+                await self._has_queued.wait()
+            batch = self._take_batch()
+            has_backlog = bool(self._queues)
+            self._has_sent.set()
+            try:
+                await self.call_node(endpoints.START_UPLOADS, batch)
+            except RequestError as error:
+                self._abandon_outbox(error)
+            del batch
+            if not has_backlog:
+                await asyncio.sleep(MAX_CONCURRENT_BATCHES * CALL_INTERVAL_MS / 1000)
+
+    async def _take_outcomes(self) -> NoReturn:
+        while True:
+            if not self._outcomes:
+                self._has_sent.clear()
+                await self._has_sent.wait()
+            request = endpoints.OutcomesRequest(self._outbox_id)
+            try:
+                reply = await self.call_node(endpoints.TAKE_OUTCOMES, request)
+            except RequestError as error:
+                self._abandon_outbox(error)
+                continue
+            self._finish_uploads([*reply.replies, *reply.errors])
+            await asyncio.sleep(CALL_INTERVAL_MS / 1000)
+
+    def _abandon_outbox(self, error: RequestError) -> None:
+        """The failed call may have lost uploads or outcomes. Clients repeat them."""
+        self._outbox_id = self._random.randrange(MAX_INTEGER)
+        failure = ErrorReply(UnavailableError.code, str(error))
+        self._finish_uploads([(number, failure) for number in self._outcomes])
+
+    def _finish_uploads(self, results: list[tuple[int, UploadReply | ErrorReply]]) -> None:
+        for number, result in results:
+            if (outcome := self._outcomes.pop(number, None)) and not outcome.done():
+                outcome.set_result(result)

@@ -1,0 +1,1 @@
+"""Child processes that hold the client connections of a busy replica or aggregator."""

@@ -1,0 +1,118 @@
+"""A gateway gives an aggregator's answers, and spares it signatures and calls."""
+
+import asyncio
+from collections import Counter
+from random import Random
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api import stripes
+from roundledger.protocol.api.stripes import ContributionStatus
+from roundledger.protocol.replies import InvalidRequestError, RoundClosedError, UnavailableError
+from roundledger.protocol.rpc import caller_address
+from roundledger.protocol.signatures import SigningKey
+from roundledger.server.aggregator.gateway import endpoints
+from roundledger.server.aggregator.gateway.backend import AggregatorBackend
+from roundledger.server.aggregator.gateway.node import MAX_BATCH_COUNT, AggregatorGateway
+from roundledger.server.aggregator.ingest import decisions
+from roundledger.server.gateway.endpoints import RELAY_REQUEST
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.simulation.loop import wait_until
+from tests.simulation.network import SimulatedNetwork
+
+NAME = "aggregator-0"
+
+
+class GatewayCluster(Cluster):
+    async def start(self):
+        await super().start()
+        self.loopback, self.call_counts = SimulatedNetwork(self.loop), Counter()
+        self.loopback.observe_call = lambda *call: self.call_counts.update([call[2]])
+        backend = AggregatorBackend(self.nodes[0])
+        self.loopback.attach(NAME, backend.service, self.processes[0])
+        transport, limits = self.loopback.create_transport("gateway"), backend.list_request_limits()
+        self.gateway = AggregatorGateway(self.keyed_run.run, Random(0), transport, NAME, limits)
+        self.loop.create_process("gateway").start(self.gateway.run())
+        self.replica.open_round()
+        await wait_until(lambda: self.gateway.find_key(0) and self.nodes[0].state.open_round)
+        return self
+
+    async def forward_upload(self, upload, address="host"):
+        caller_address.set(address)
+        request = replace(upload, wait_ms=5_000)
+        return (await self.gateway.service.dispatch(stripes.UPLOAD_STRIPE, request)).status
+
+
+@run_simulated
+async def test_uploads_share_calls_and_the_aggregator_verifies_no_signature():
+    cluster = await GatewayCluster(host_count=40).start()
+    uploads = [cluster.build_uploads(index)[0] for index in range(40)]
+    with patch.object(decisions, "verify_signature") as verify_signature:
+        statuses = await asyncio.gather(*map(cluster.forward_upload, uploads))
+    assert set(statuses) == {ContributionStatus.ACCEPTED} and not verify_signature.called
+    assert cluster.call_counts[endpoints.START_UPLOADS] == 1
+    assert cluster.call_counts[endpoints.TAKE_OUTCOMES] <= 3
+
+
+@run_simulated
+async def test_wrong_key_in_a_gateway_neither_admits_a_forgery_nor_refuses_its_owner():
+    cluster = await GatewayCluster().start()
+    (upload,), forger_key = cluster.build_uploads(0), SigningKey(bytes(32))
+    cluster.gateway._keys[0] = forger_key.public_key
+    forged = replace(upload, header=forger_key.sign(cluster.state.run_id, upload.header.body))
+    with pytest.raises(InvalidRequestError, match="signature is not valid"):
+        await cluster.forward_upload(forged)
+    assert await cluster.forward_upload(upload) is ContributionStatus.ACCEPTED
+
+
+@run_simulated
+async def test_refusal_reaches_its_own_client_with_its_position():
+    cluster = await GatewayCluster().start()
+    uploads = [cluster.build_uploads(index)[0] for index in range(4)]
+    await asyncio.gather(*map(cluster.forward_upload, uploads[:3]))
+    cluster.replica.seal_round()
+    results = await asyncio.gather(
+        *map(cluster.forward_upload, uploads[2:]), return_exceptions=True
+    )
+    assert results[0] is ContributionStatus.ACCEPTED and isinstance(results[1], RoundClosedError)
+    assert results[1].position == cluster.state.position
+
+
+@run_simulated
+async def test_lost_outcome_fails_its_upload_and_a_repeat_succeeds():
+    cluster = await GatewayCluster().start()
+    (upload,), cluster.replica.is_accepting = cluster.build_uploads(0), False
+    attempt = asyncio.create_task(cluster.forward_upload(upload))
+    await wait_until(lambda: cluster.replica.durable_stripes)
+    cluster.loopback.block([NAME], ["gateway"])
+    cluster.replica.accept_reported_headers()
+    with pytest.raises(UnavailableError):
+        await attempt
+    cluster.loopback.heal()
+    assert await cluster.forward_upload(upload) is ContributionStatus.ACCEPTED
+
+
+@run_simulated
+async def test_upload_passes_the_queued_uploads_of_another_address():
+    cluster = await GatewayCluster().start()
+    (repeated,), (other,) = cluster.build_uploads(0), cluster.build_uploads(1)
+    addresses = []
+    cluster.loopback.observe_call = lambda _, __, ___, request, ____: addresses.extend(
+        item.address for item in getattr(request, "uploads", ())
+    )
+    repeats = [cluster.forward_upload(repeated, "busy") for _ in range(4 * MAX_BATCH_COUNT)]
+    await asyncio.gather(*repeats, cluster.forward_upload(other, "other"))
+    assert addresses.index("other") < 2 * MAX_BATCH_COUNT
+
+
+@run_simulated
+async def test_equal_downloads_share_a_call():
+    cluster = await GatewayCluster().start()
+    digest = cluster.state.open_round.base.stripe_weights[0]
+    read = stripes.ObjectRead(0, 0, digest, offset=8, max_bytes=16)
+    calls = (cluster.gateway.service.dispatch(stripes.GET_WEIGHTS, read) for _ in range(50))
+    expected = await cluster.call(0, stripes.GET_WEIGHTS, read)
+    assert await asyncio.gather(*calls) == [expected] * 50
+    assert cluster.call_counts[RELAY_REQUEST] == 1
