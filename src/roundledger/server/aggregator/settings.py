@@ -98,6 +98,8 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     archive_sums: bool | None = None
     # Without a mirror, the aggregators send every delta and all weights themselves.
     mirror: MirrorSettings | None = None
+    # The processes that serve clients. By default, only thousands of small uploads get any.
+    gateway_count: Annotated[int, Meta(ge=0, le=64)] | None = None
 
     def __post_init__(self) -> None:
         if mirror := self.mirror:
