@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from random import SystemRandom
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any
 
 import msgspec
 import uvloop
@@ -40,6 +40,7 @@ from roundledger.server import serving
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.garbage_collection import collect_garbage_periodically
+from roundledger.server.gateway.pool import GatewayPool
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.host_names import bind_host_match
 from roundledger.server.health.link import report_full_link
@@ -52,9 +53,6 @@ from roundledger.server.stalls import StallMeter
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
 from roundledger.server.watchdog import watch_event_loop
 from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
-
-if TYPE_CHECKING:
-    from roundledger.server.replica.node import Replica
 
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
@@ -203,17 +201,9 @@ def _build_http_server(
     server.add_page(OPENAPI_PATH, build_openapi_page)
     parts: list[Callable[[], Coroutine[Any, Any, object]]] = [stalls.run]
     if config.role is NodeRole.REPLICA:
-        from roundledger.server.replica.gateway.pool import GatewayPool
-
         add_dashboard_routes(server, context.node_urls)
-        pool = GatewayPool(
-            cast("Replica", node),
-            context,
-            config.settings,
-            server,
-            certificate,
-            metrics.build_page,
-        )
+    if config.role is not NodeRole.REFEREE:
+        pool = GatewayPool(node, context, config, server, certificate, metrics.build_page)
         add_gateway_metrics = pool.add_metrics
         parts.append(pool.run)
     return server, parts

@@ -44,7 +44,7 @@ from roundledger.server.replica.api.verdict_notices import VerdictNoticeService
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.bootstrap import restart_on_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.gateway.backend import GatewayBackend
+from roundledger.server.replica.gateway.backend import ReplicaBackend
 from roundledger.server.replica.key_checks import watch_keys
 from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
@@ -155,7 +155,7 @@ class Replica:
             self.log, applier, history, self._liveness.presence, voided
         )
         self._feed = FeedService(cluster, applier, checker, self._liveness)
-        self.gateway_backend = GatewayBackend(
+        self.gateway_backend = ReplicaBackend(
             *(self.service, cluster, applier, checker),
             *(self._liveness, self._feed, self._merger, deltas),
         )
