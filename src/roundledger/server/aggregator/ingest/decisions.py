@@ -10,6 +10,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import (
     InvalidRequestError,
     RequestError,
@@ -17,7 +18,7 @@ from roundledger.protocol.replies import (
     StaleBaseError,
     UnavailableError,
 )
-from roundledger.protocol.signatures import verify_signature
+from roundledger.protocol.signatures import hash_verification, verify_signature
 from roundledger.server.aggregator.ingest.pending import PendingUpdate, Stage
 from roundledger.server.aggregator.ledger_view import RoundContent
 
@@ -38,6 +39,8 @@ class Step(Enum):
 class UploadProgress:
     """The results of the steps taken."""
 
+    # From `hash_verification`: a signature that a gateway of this node has verified.
+    verified_digest: Digest | None = None
     is_synchronized: bool = False
     is_authenticated: bool = False
     is_written: bool = False
@@ -85,7 +88,9 @@ def decide_upload(
     """Return the next step or the answer. Raise the refusal, or `VerificationError`."""
     header = upload.header.body
     if not progress.is_authenticated:
-        if (admission := _authenticate_header(state, upload.header)) is None:
+        if (
+            admission := _authenticate_header(state, upload.header, progress.verified_digest)
+        ) is None:
             return Step.VALIDATE
     elif progress.final_round:
         return _get_status(state, header, progress.final_round.judge_header(header))
@@ -111,13 +116,17 @@ def _is_provisional(admission: Admission, header: Header) -> bool:
     return admission in _PROVISIONAL_ADMISSIONS
 
 
-def _authenticate_header(state: LedgerState, signed_header: SignedHeader) -> Admission | None:
+def _authenticate_header(
+    state: LedgerState, signed_header: SignedHeader, verified_digest: Digest | None
+) -> Admission | None:
     """Return None if the header is evidence against its executor in this ledger."""
     if (executor := state.participants.get(signed_header.body.executor_index)) is None:
         return Admission.NOT_ENROLLED
-    accepted = state.find_contribution(signed_header.body)
-    if accepted is None or accepted.signed_header != signed_header:
-        verify_signature(state.run_id, signed_header, executor.public_key)
+    inputs = state.run_id, signed_header, executor.public_key
+    if verified_digest is None or verified_digest != hash_verification(*inputs):
+        accepted = state.find_contribution(signed_header.body)
+        if accepted is None or accepted.signed_header != signed_header:
+            verify_signature(*inputs)
     return None if has_current_exclusions(state, signed_header) else Admission.OTHER_EXCLUSIONS
 
 

@@ -11,6 +11,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, QueuedError, RequestError, UnavailableError
+from roundledger.server.aggregator.gateway.endpoints import verified_digest
 from roundledger.server.aggregator.ingest.decisions import (
     Step,
     UploadProgress,
@@ -59,7 +60,7 @@ class UploadHandler:
 
     async def _answer_upload(self, upload: StripeUpload, tracked: TrackedRequest) -> UploadReply:
         """An authentic header that fills no slot stays with the detector, as evidence."""
-        progress = UploadProgress()
+        progress = UploadProgress(verified_digest.get())
         try:
             status = await self._take_steps(upload, progress, tracked)
         except asyncio.CancelledError:
