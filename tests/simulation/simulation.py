@@ -199,7 +199,7 @@ class Simulation(SimulatedCluster):
         service = self.monitor.watch_node(name, node)
         self.network.attach(name, service, process)
         process.start(run_node())
-        if self.gateways and name in self.replica_names:
+        if self.gateways:
             self.gateways.start_gateways(name, service.watch_gateway)
 
     def _tolerates_error(self, name, error):
