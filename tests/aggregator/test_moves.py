@@ -20,7 +20,7 @@ from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.groups import GroupPlan, PlaceStripes
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.replies import RequestError, WrongNodeError
+from roundledger.protocol.replies import RequestError, UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.protocol.rules import VERSION_1
 from roundledger.server.aggregator.node import Aggregator
@@ -192,6 +192,10 @@ async def test_a_released_stripe_leaves_nothing_behind_in_the_process():
     assert len(member.store.space.snapshot_reservations) == 1
     with pytest.raises(StorageError, match="released"):
         member.store.disk.open_file("stripe-0/late", create=True)
+    cluster.replica.open_round()
+    with pytest.raises(UnavailableError):  # As for a request that had passed the node's check.
+        await asyncio.wait_for(member.uploads.handle_upload(cluster.build_uploads(0)[0]), 10)
+    assert not member.replicator.admission.backlog_bytes
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.check_all_rounds(0)
 

@@ -225,3 +225,12 @@ def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *argum
 @register_bug("P1", "server.aggregator.repair.pruner:Pruner.__init__")
 def delete_updates_too_early(initialize, pruner, store, states, retention_rounds):
     initialize(pruner, store, states, retention_rounds - 1)
+
+
+@register_bug("P1", "server.aggregator.member:GroupMember._measure_move")
+def release_a_copy_before_it_is_replaced(measure_move, member):
+    progress = measure_move(member)
+    is_final = progress and member.peers.own_move.required_round <= (
+        member.store.ledger.state.final_round
+    )
+    return replace(progress, missing_round_count=0, missing_part="") if is_final else progress

@@ -56,6 +56,10 @@ NARROWED_SCENARIOS = {
     | narrow_scenario(faults.kill_referees, Straggle(550), CorruptOperation(first_round=3)),
     "wait_long_for_silent_substitutes": {"feature_name": "unresponsive_keys"},
     "delete_updates_too_early": {"feature_name": "retention"},
+    "release_a_copy_before_it_is_replaced": {
+        "rules_name": "selective",
+        "feature_name": "stripe_moves",
+    },
     "log_unchecked_entries": {
         "feature_name": "wrong_command",
         "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),

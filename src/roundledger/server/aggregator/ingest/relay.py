@@ -176,19 +176,27 @@ class Relay:
         # By name, also of former members.
         self._queues: dict[str, _MemberQueue] = {}
         self._unstarted_queues: asyncio.Queue[_MemberQueue] = asyncio.Queue()
+        # An upload that was waiting for the ledger can outlive its stripe's release.
+        self._has_stopped = False
 
     async def run(self) -> None:
-        async with TaskScope() as scope:
-            while True:
-                queue = await self._unstarted_queues.get()
-                for _ in range(MAX_CONCURRENT_BATCHES):
-                    scope.create_task(queue.run_sender())
+        try:
+            async with TaskScope() as scope:
+                while True:
+                    queue = await self._unstarted_queues.get()
+                    for _ in range(MAX_CONCURRENT_BATCHES):
+                        scope.create_task(queue.run_sender())
+        finally:
+            self._has_stopped = True
 
     def count_queued(self) -> int:
         return sum(len(queue.writes) for queue in self._queues.values())
 
     def replicate(self, update: RelayedUpdate, on_outcome: Callable[[bool], None]) -> None:
         """Call `on_outcome` once, with whether `update` became durable on a majority."""
+        if self._has_stopped:
+            on_outcome(False)
+            return
         names = self._peers.member_names
         write = _QuorumWrite(update, on_outcome, len(names), self._peers.majority)
         for name in names:
