@@ -98,6 +98,8 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
             rows["tokens"] = f"{training.final_token_count:,} final" + (
                 "" if speed is None else f", {speed:,.0f} per second"
             )
+        if (count := training.upper_host_count) is not None:
+            rows["upper level"] = f"{count:,} hosts" if count else "too few fast hosts and auditors"
     if status.useful_share is not None:
         rows["useful share"] = f"about {status.useful_share:.0%} of the online compute"
     if status.successor_urls:
