@@ -8,6 +8,7 @@ from roundledger.protocol.groups import AdvanceMove, GroupPlan, PlaceStripes
 from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.rpc import NodeRole
 from tests.simulation.checkers.backups import check_released_backups, watch_node_backups
+from tests.simulation.injector import DURATIONS_MS
 from tests.simulation.node_changes import add_node, finish_node_changes, remove_node
 from tests.simulation.restores import restore_backup
 
@@ -81,6 +82,17 @@ async def _order_plan(simulation, groups):
     await simulation.submit_order(PlaceStripes(GroupPlan(stripe_groups=groups)))
 
 
+async def _isolate_targets(injector):
+    """A simulated stripe is copied within milliseconds. These targets only follow the ledger."""
+    simulation = injector.simulation
+    groups = simulation.monitor.timeline.states[-1].terms.groups
+    names = sorted({group.target for group in groups if group.target})
+    injector.record_fault("isolated_target", names)
+    other_names = NodeRole.AGGREGATOR.select_names(simulation.node_names)
+    with injector.block_links(injector.list_links(names, other_names)):
+        await injector.hold_fault(DURATIONS_MS[-1])
+
+
 async def move_stripes(injector):
     simulation, state = injector.simulation, injector.simulation.monitor.state
     if state.rules.changes_nodes and not simulation.node_lock.locked():
@@ -91,7 +103,9 @@ async def move_stripes(injector):
                     await remove_node(simulation, NodeRole.AGGREGATOR.format_name(index))
             await _order_plan(simulation, await _draw_plan(injector))
             # Most moves get as far as their next step.
-            if injector.random.random() < 0.7:
+            for _ in range(injector.random.choice([0, 1, 1, 2])):
+                if injector.random.random() < 0.5:
+                    await _isolate_targets(injector)
                 await injector.wait_for_command(AdvanceMove)
 
 

@@ -19,6 +19,7 @@ from tests.simulation.checkers import ViolationError
 from tests.simulation.configuration import ParticipantPlan
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.simulation.scenario import Scenario
+from tests.simulation.stripe_moves import move_stripes
 
 SEEDS = range(40)
 
@@ -56,10 +57,8 @@ NARROWED_SCENARIOS = {
     | narrow_scenario(faults.kill_referees, Straggle(550), CorruptOperation(first_round=3)),
     "wait_long_for_silent_substitutes": {"feature_name": "unresponsive_keys"},
     "delete_updates_too_early": {"feature_name": "retention"},
-    "release_a_copy_before_it_is_replaced": {
-        "rules_name": "selective",
-        "feature_name": "stripe_moves",
-    },
+    "release_a_copy_before_it_is_replaced": {"rules_name": "selective"}
+    | narrow_scenario(move_stripes, window_ms=0),
     "log_unchecked_entries": {
         "feature_name": "wrong_command",
         "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),
