@@ -1,7 +1,7 @@
 """Count the fakes that 30 fast colluding keys of 600 finalize under the default policy.
 
-A modelled fleet drives the production ledger and audit planner. The colluders pass each other's
-fakes, compute four times faster than any honest host, submit last, and fake only when the cards
+A modelled fleet drives the production ledger, audit planner and referee queue. The colluders pass
+each other's fakes, compute faster than any honest host, submit last, and fake only when the cards
 that are still undealt favour them. A key with a fake or a false pass at stake awaits finality.
 A key returns on probation after its first fake, and fakes again while two partners can pass.
 """
@@ -10,40 +10,48 @@ import math
 from bisect import insort
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from random import Random
 from statistics import fmean
 
+import numpy as np
+
+from benchmarks.modelled_referee import FAKE_DIGEST, RefereeSimulation, falsify_header
 from benchmarks.reporting import create_parser, print_result
 from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.audits.shares import TOTAL_SHARE
-from roundledger.ledger.duties import list_struck_checks
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import (
-    DIGEST,
     MIN_AUDIT_CAPACITY,
-    SIGNATURE,
-    FleetSimulation,
 )
 from roundledger.owner.settings import AuditSettings, RunSettings
 from roundledger.protocol.api.participation import Presence
-from roundledger.protocol.contributions import Header
-from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind
-from roundledger.protocol.entries import Accept, ActivateRevision
+from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind, SetRepeatRate
+from roundledger.protocol.entries import Accept
+from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.probation import ProbationStatus
-from roundledger.protocol.rules import LATEST_REVISION
-from roundledger.protocol.signatures import Signed
 
 HOST_COUNT, COLLUDER_COUNT, DROPOUT_RATE = 600, 30, 0.08
 # In round lengths.
-COLLUDER_DUTY, SUBMISSION_TIME = 0.05, 0.9
-FAKE_DIGEST = b"\xff" * len(DIGEST)
+COLLUDER_DUTY, REFEREE_DUTY, SUBMISSION_TIME = 0.05, 0.19, 0.9
+WORKLOAD = Workload(HOST_COUNT, dropout_rate=DROPOUT_RATE, auditing_share=1)
+SPEED_CLASS_COUNT = 20
 
 
-class CollusionModel(FleetSimulation):
-    def __init__(self, audits: AuditSettings, fakes_per_round: int, seed: int) -> None:
-        self.counts, self.has_high_leverage = Counter(), False
+class CollusionModel(RefereeSimulation):
+    def __init__(
+        self,
+        audits: AuditSettings,
+        fakes_per_round: int,
+        seed: int,
+        workload: Workload = WORKLOAD,
+        colluder_duty: float = COLLUDER_DUTY,
+    ) -> None:
+        self.has_high_leverage = False
+        # Whether the repeat rate stays at the policy's, the most that withholding can achieve.
+        self.pins_repeat_rate = False
         # The share of the duplicate and best-effort audits of a fake that honest auditors finish.
         self.best_effort_share = 1.0
         # Whether keys on probation fake before the others, while most partners remain.
@@ -54,13 +62,10 @@ class CollusionModel(FleetSimulation):
         self._allocated_counts = Counter()
         self._favourable_rounds = set()
         self._fakes, self._odds_per_key = [], []
-        workload = Workload(HOST_COUNT, dropout_rate=DROPOUT_RATE, auditing_share=1)
-        super().__init__(RunSettings(audits=audits).build_policy(), workload, seed)
-        if self.state.revision < LATEST_REVISION:
-            self.apply_command(ActivateRevision(LATEST_REVISION))
+        super().__init__(RunSettings(audits=audits).build_policy(), workload, seed, REFEREE_DUTY)
         for machine in self.machines[:COLLUDER_COUNT]:
             machine.is_host = False
-            machine.execution_ms = COLLUDER_DUTY * self.state.policy.round_ms
+            machine.median_ms = machine.execution_ms = colluder_duty * self.state.policy.round_ms
 
     def disconnect_hosts(self, count: int) -> None:
         """Take the fastest honest hosts offline, which raises the colluders' share the most."""
@@ -94,10 +99,13 @@ class CollusionModel(FleetSimulation):
                 self._submit_headers(round_)
 
     def apply_command(self, command):
+        if isinstance(command, SetRepeatRate) and self.pins_repeat_rate:
+            return None
         oldest, outcome = self.state.oldest_round, super().apply_command(command)
         if outcome.final_round:
             digests = [item.header.update_digest for item in oldest.contributions.values()]
             self.counts["fakes_finalized"] += digests.count(FAKE_DIGEST)
+            self.counts["repeat_ppm"] += oldest.audits.policy.repeat_ppm
             self.fake_rounds += [oldest.round_number] * digests.count(FAKE_DIGEST)
             self._fakes = list(filter(self.state.find_contribution, self._fakes))
         for draw in command.draws if isinstance(command, DrawAudits) else ():
@@ -119,7 +127,7 @@ class CollusionModel(FleetSimulation):
             assignment = audit.assignments.get(auditor_index)
             draw = Random(f"{task.contribution_id} {auditor_index}").random()
             if not assignment or assignment.is_counted or draw < self.best_effort_share:
-                self.reexecute_header(task.header)
+                self.contradict_header(auditor_index, task.header)
             return None
         return super().answer_audit(auditor_index, task)
 
@@ -130,11 +138,6 @@ class CollusionModel(FleetSimulation):
             if item.header.update_digest == FAKE_DIGEST
         ]
         return (*super().select_outliers(round_), *(hosts if self.has_high_leverage else ()))
-
-    def run_referee(self) -> None:
-        super().run_referee()
-        for check in list_struck_checks(self.state):
-            self.reexecute_header(check.header)
 
     def _is_favourable(self, round_) -> bool:
         """Return whether the colluders' part of the unused positions is in its top third so far."""
@@ -176,15 +179,22 @@ class CollusionModel(FleetSimulation):
             fakers = [i for i in hosts if i not in exposed and self._has_partners(i, passers)]
             fakers.sort(key=lambda index: is_on_probation(index) != self.prefers_probation)
             for index in fakers[: self._fakes_per_round]:
-                self._fakes.append(Header(headers[index].body.slot, index, FAKE_DIGEST, DIGEST))
-                headers[index] = Signed(self._fakes[-1], SIGNATURE)
+                headers[index] = falsify_header(headers[index])
+                self._fakes.append(headers[index].body)
                 self.counts["fakes_submitted"] += 1
         self.apply_command(Accept(tuple(headers.values())))
 
 
 def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
-    model = CollusionModel(audits, options.fakes_per_round, seed)
+    workload = replace(WORKLOAD, upper_step_factor=options.upper_step_factor)
+    if spread := options.speed_spread:
+        exponents = np.linspace(-1, 0, SPEED_CLASS_COUNT).tolist()
+        duties = tuple(max(workload.duties) * spread**exponent for exponent in exponents)
+        workload = replace(workload, duties=duties)
+    colluder_duty = options.colluder_duty or min(COLLUDER_DUTY, *workload.duties)
+    model = CollusionModel(audits, options.fakes_per_round, seed, workload, colluder_duty)
+    model.pins_repeat_rate = options.pin_repeat_rate
     model.has_high_leverage = options.high_leverage
     model.prefers_probation = options.probation_first
     model.run_tick()
@@ -209,6 +219,10 @@ def main() -> None:
     parser.add_argument("--probation-first", action="store_true", help="returned keys fake first")
     parser.add_argument("--high-leverage", action="store_true", help="screens select every fake")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
+    parser.add_argument("--colluder-duty", type=float, help="the time that they show for an audit")
+    parser.add_argument("--pin-repeat-rate", action="store_true", help="the worst withholding")
+    parser.add_argument("--speed-spread", type=float, help="log-uniform, instead of fleet.toml's")
+    parser.add_argument("--upper-step-factor", type=int, default=1, help="of the upper work level")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:
@@ -217,6 +231,8 @@ def main() -> None:
     total = sum(results, Counter())
     report = {name: fmean(item[name] for item in results) for name in names} | {
         "max_fakes_finalized": max(item["fakes_finalized"] for item in results),
+        "presumed_fakes": total["presumed_fakes"] / options.seeds,
+        "repeat_rate": total["repeat_ppm"] / total["rounds"] / MILLION,
         "timed_draws": total["timed_draws"],
         "partner_rate": total["partner_draws"] / max(1, total["timed_draws"]),
     }
