@@ -137,3 +137,18 @@ def test_only_the_assigned_auditor_can_hint_and_a_hint_holds_no_round():
         await cluster.wait_for_state(lambda state: state.final_round > round_number, 5 * ROUND_MS)
 
     cluster.loop.run(run_scenario())
+
+
+def test_false_hint_is_executed_once_although_the_ledger_rejects_its_verdict():
+    cluster = create_paced_cluster()
+
+    async def run_scenario():
+        await start_run(cluster)
+        referee = cluster.nodes["referee-0"]
+        referee.engine.pace = lambda job: ROUND_MS / 1000  # The auditor's pass comes first.
+        await send_hint(cluster, AUDITOR, AUDITOR)
+        await asyncio.sleep(3.5 * ROUND_MS / 1000)
+        await send_hint(cluster, AUDITOR, AUDITOR)
+        return referee.collect_metrics()["roundledger_referee_reexecutions_total"]
+
+    assert (cluster.loop.run(run_scenario()), count_hints(cluster)) == (1, 1)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, StaySilent
@@ -13,15 +14,16 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Finding
 from roundledger.protocol.manifest import MILLION, PolicyV2
 from roundledger.protocol.probation import RequestTrial
-from roundledger.server.referee.cases import list_cases
+from roundledger.server.referee.cases import Case, list_cases
 from roundledger.server.referee.late_audits import list_last_audits
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
+from tests.audits.test_presumptions import run_incident
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.ledger.script import LedgerScript, compute_result
 from tests.referee.test_mistakes import FULL_AUDITS
-from tests.simulation.adversaries import DelayOthersWork
+from tests.simulation.adversaries import DelayOthersWork, PaceDevice
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.convictions import get_convictions
 
@@ -89,7 +91,7 @@ class Incident:
 
 
 def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
-    incident = Incident(faulty_count=4, check_rounds=1)
+    incident = Incident(faulty_count=4, check_rounds=2)
     state = incident.run(export_path=tmp_path)
     findings = incident.count_findings()
     assert findings[Finding.PRESUMED_FALSE] >= 10
@@ -129,8 +131,11 @@ def test_one_conviction_is_checked_in_full():
     assert all(taint.first_round > FIRST_FAULTY_ROUND for taint in state.taints)
 
 
-def test_referees_share_the_checks():
-    incident = Incident(faulty_count=4, check_rounds=0.2, referee_count=2)
+@pytest.mark.parametrize("standby_delay_ms", [0, 100 * ROUND_MS])
+def test_referees_share_the_checks(standby_delay_ms):
+    incident = Incident(faulty_count=4, check_rounds=0.6, referee_count=2)
+    settings = incident.cluster.referee_settings
+    incident.cluster.referee_settings = replace(settings, standby_delay_ms=standby_delay_ms)
     incident.run()
     counts = [
         node.collect_metrics()["roundledger_referee_reexecutions_total"]
@@ -148,7 +153,7 @@ def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback(
         return start_participant(index, behaviors=(slowness, *behaviors), **options)
 
     incident.cluster.start_participant = start_slow_auditor
-    state = incident.run((CorruptOperation(first_round=2), StaySilent()))
+    state = incident.run((CorruptOperation(first_round=2), StaySilent(), PaceDevice(ROUND_MS // 2)))
     [return_entry] = state.audits.pardons[HONEST_COUNT]
     assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
     assert state.rollbacks[-1].log_index < return_entry.log_index
@@ -178,13 +183,29 @@ def commit_again(script):
         script.apply(script.build_commit())
 
 
+def test_hint_precedes_the_checks_of_passed_struck_work():
+    script, fake = run_incident()
+    header = script.get_header(2, 1)
+    hinted = Case(header, script.state.get_stripe_weights(header.body))
+    headers = [case.header for case in list_cases(script.state, hinted=[hinted])]
+    assert headers.index(header) < headers.index(fake.signed_header)
+
+
 def test_new_round_waits_briefly_while_several_keys_hold_finality():
-    script = create_script(5)
+    script = create_script(6)
     for index in range(3):
         assert not find_incident_blocker(script.state, script.time_ms)
         script.convict_participant(index)
         commit_again(script)
-    assert "3 convicted keys" in find_incident_blocker(script.state, script.time_ms + 749).message
+    assert not find_incident_blocker(script.state, script.time_ms)
+    for _ in range(2):
+        script.open_round()
+        script.accept_hosts()
+        script.seal_round()
+        script.apply(script.build_commit())
+    script.convict_participant(3)
+    commit_again(script)
+    assert "4 convicted keys" in find_incident_blocker(script.state, script.time_ms + 749).message
     assert not find_incident_blocker(script.state, script.time_ms + 750)
     for item in list(script.state.oldest_round.struck.values()):
         script.reexecute_header(item.signed_header)

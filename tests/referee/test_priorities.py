@@ -100,7 +100,7 @@ def test_workers_share_only_a_long_queue_of_single_executions(case_count, expect
         task, referee = await fetch_task(cluster, 1, 0), cluster.nodes["referee-0"]
         pace_referee(referee, 1)
         case, start_time = Case(task.header, task.stripe_weights), cluster.loop.time()
-        checks = (referee._evaluator.check_struck_work(case) for _ in range(case_count))
+        checks = (referee._evaluator.check_urgent_case(case) for _ in range(case_count))
         assert set(await asyncio.gather(*checks)) == {get_claimed_result(task.header.body)}
         return cluster.loop.time() - start_time
 

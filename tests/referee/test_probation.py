@@ -4,6 +4,7 @@ from roundledger.client.events import ProgressChanged
 from roundledger.client.participant import Departure
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.scripted import ParticipantEnded
+from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.probation import ProbationStatus
 from roundledger.verify.export import export_run
@@ -92,3 +93,18 @@ def test_persistently_wrong_machine_is_banned_at_its_second_conviction():
     state = cluster.loop.run(run_scenario())
     assert (list(state.convictions), len(state.audits.pardons[0])) == ([0], 1)
     assert state.participants[0].credited_round_count == 0
+
+
+def test_second_conviction_of_a_fast_key_has_a_fraud_proof_too():
+    cluster = create_long_cluster(round_ms=10_000, window_ms=5_000)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in HOSTS:
+            behaviors = [CorruptOperation()] * (index == 0)
+            cluster.start_participant(index, is_auditor=True, behaviors=behaviors)
+        await wait_for_departure(cluster)
+        return await cluster.wait_for_state(lambda state: state.convictions)
+
+    state = cluster.loop.run(run_scenario())
+    assert state.audits.pardons and state.convictions[0].offence is Offence.FALSE_OPERATION

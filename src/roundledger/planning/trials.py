@@ -1,9 +1,16 @@
 """Which headers the leader withholds until the referee has confirmed their executor's work."""
 
+from collections.abc import Iterable, Iterator
+
 from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.conditions import count_delivered_slots
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.identifiers import ParticipantIndex
+
+# Within this share of a round, a header is from a slot so short that its audit and a dispute end
+# before the deadline. Only a dispute gives a fraud proof.
+EARLY_ROUND_FRACTION = 1 / 10
 
 
 def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
@@ -15,4 +22,13 @@ def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
         return False
     round_ = state.rounds[header.slot.round_number]
     is_needed = count_delivered_slots(state, round_) < state.policy.min_contributions
-    return not (is_needed and time_ms >= round_.deadline_ms)
+    is_early = time_ms < round_.opened_ms + EARLY_ROUND_FRACTION * state.policy.round_ms
+    return not (is_early or (is_needed and time_ms >= round_.deadline_ms))
+
+
+def iterate_substitutes(
+    state: LedgerState, candidates: Iterable[ParticipantIndex]
+) -> Iterator[ParticipantIndex]:
+    """Omit the keys that await a trial, unless no other is live."""
+    indexes = list(candidates)
+    yield from [index for index in indexes if not needs_trial(state, index)] or indexes

@@ -66,7 +66,8 @@ def list_cases(
     """Put first what is most likely a fake on which hosts are training, then what holds finality.
 
     A key's false challenges then cannot delay a verdict that matters. `suspected` are the slots of
-    equivocations. They hold finality, unlike `hinted` and the rechecks of final rounds.
+    equivocations. They hold finality, unlike the rechecks of final rounds. A true one of `hinted`
+    needs its execution anyway, and a key can send only one false one.
     """
 
     def build_case(header: SignedHeader) -> Case:
@@ -84,6 +85,7 @@ def list_cases(
         (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
         disputed[_Urgency.HOLDS_ROUNDS],
+        hinted,
         sorted(holding, key=lambda case: case.slot.round_number),
         disputed[_Urgency.HOLDS_NOTHING],
         (build_case(item.header) for item in struck),
@@ -108,7 +110,6 @@ def list_cases(
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(map(build_case, iterate_skipped_audits(state)), MAX_AUDIT_CASES),
         suspected,
-        hinted,
         share.order_cases(map(build_case, list_trials(state))),
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),

@@ -154,7 +154,7 @@ class Evaluator:
             inputs = await self._load_inputs(slot, stripe_weights, named_digest)
             return await self._execute_locally(slot, *inputs)
 
-    async def check_struck_work(self, case: Case) -> SlotResult:
+    async def check_urgent_case(self, case: Case) -> SlotResult:
         """Like `execute_slot`, but an idle worker runs it while many such checks wait.
 
         No job can suspend a worker, so this is only for work that holds finality.

@@ -1,6 +1,6 @@
 """The headers that a drawn auditor's first execution has contradicted. See journal/hints.md.
 
-A hint is not logged. It only lets an idle referee start before the challenge, which needs a second
+A hint is not logged. It only lets a referee start before the challenge, which needs a second
 execution, so a referee that loses its hints loses only that head start.
 """
 
@@ -53,9 +53,16 @@ class Hints:
             findings = {item.finding for item in list_header_records(state, case.header.body)}
             if Finding.CORRECT in findings:
                 self._suspended_indexes.add(index)
-            if findings != {None}:
+            if findings != {None} or index not in state.active_auditors:
                 del self._cases[index]
         return list(dict.fromkeys(self._cases.values()))
+
+    def reject_case(self, case: Case) -> None:
+        """Call when its header is correct. The ledger logs that only while it needs an audit."""
+        for index in [index for index, item in self._cases.items() if item == case]:
+            self._suspended_indexes.add(index)
+            del self._cases[index]
+            self._notify_change()
 
     def _find_assigned_case(self, hint: Hint) -> Case | None:
         state = self._follower.state

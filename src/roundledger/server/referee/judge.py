@@ -126,15 +126,15 @@ class Judge:
             if self._games.get(header) is progress:
                 del self._games[header]
 
-    async def settle_case(self, case: Case, *, is_hinted: bool = False) -> None:
-        """Re-execute the slot of `case`, and propose what follows from the result."""
+    async def settle_case(self, case: Case, *, is_hinted: bool = False) -> bool:
+        """Re-execute the slot, propose what follows, and return whether the header is correct."""
         header, prompt_until_ms = case.header.body, get_monotonic_ms() + self._compute_prompt_ms()
         obtain_results = self._evaluator.confirm_result if is_hinted else self._obtain_results
         try:
             result, *confirmations = await obtain_results(case)
         except NoResultError as error:
             await self._record_variation(case, error)
-            return
+            return False
         # After a short execution a hint gains little, and must not cost the fraud proof.
         is_prompt = not is_hinted or get_monotonic_ms() < prompt_until_ms
         if is_hinted and is_prompt:
@@ -153,6 +153,7 @@ class Judge:
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
+        return result == get_claimed_result(header)
 
     def _awaits_game(self, header: Header) -> bool:
         """Return whether a game about `header` can still start."""
@@ -242,8 +243,9 @@ class Judge:
 
     async def _execute_once(self, case: Case) -> SlotResult:
         records = list_header_records(self._follower.state, case.header.body)
-        if any(item.strike_index and item.finding is None for item in records):
-            return await self._evaluator.check_struck_work(case)
+        is_struck = any(item.strike_index and item.finding is None for item in records)
+        if is_struck or self._follower.state.list_disputes(case.header.body):
+            return await self._evaluator.check_urgent_case(case)
         execution = await self._evaluator.execute_slot(
             case.slot, case.stripe_weights, case.named_digest
         )

@@ -7,9 +7,12 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+from roundledger.client.auditor import needs_head_start
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.reference import ReferenceMismatchError
+from roundledger.concurrency import wait_for_event
 from roundledger.ledger.audits.rechecks import can_request_recheck
+from roundledger.ledger.duties import list_struck_checks
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
@@ -39,7 +42,7 @@ from roundledger.server.node import NodeContext
 from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, Share, list_cases
 from roundledger.server.referee.confirmer import Confirmer
-from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.evaluator import MIN_SHARED_QUEUE_FACTOR, Evaluator
 from roundledger.server.referee.fake_reports import FakeReports
 from roundledger.server.referee.hints import Hints
 from roundledger.server.referee.judge import Judge
@@ -90,7 +93,7 @@ class Referee:
         )
         self._repairs: SingleFlight[Header, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
-        self._job_event = asyncio.Event()
+        self._job_event, self._overload_event = asyncio.Event(), asyncio.Event()
         self._suspect_cases = SuspectCases(context.disk, context.problems, self._job_event.set)
         self._judge = judge = Judge(context, settings, follower, self._evaluator, confirmer)
         self._losses = LossRecorder(
@@ -191,6 +194,10 @@ class Referee:
             self.confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
+            if self._is_overloaded():
+                self._overload_event.set()
+            else:
+                self._overload_event.clear()
             jobs = self._list_jobs([case for case in cases if case not in suspected])
             for key in [key for key in tasks if key not in jobs]:
                 tasks.pop(key).cancel()
@@ -241,8 +248,15 @@ class Referee:
         await asyncio.Event().wait()
 
     async def _start_job(self, job: Job) -> None:
-        await asyncio.sleep(self._compute_standby_delay_ms() / 1000)
+        await wait_for_event(self._overload_event, self._compute_standby_delay_ms())
         await job()
+
+    def _is_overloaded(self) -> bool:
+        """Return whether one referee would leave long executions waiting. No standby waits then."""
+        state = self.state
+        case_count = len(state.disputes) + len(list_struck_checks(state))
+        is_long = needs_head_start(self.engine, state.policy.round_ms)
+        return is_long and case_count > MIN_SHARED_QUEUE_FACTOR * self._lane_count
 
     async def _repeat_job(self, attempt: Job) -> None:
         last_message = None
@@ -265,8 +279,11 @@ class Referee:
         await self._follower.propose(RequestRechecks((Recheck(*case),)))
 
     async def _settle_case(self, case: Case) -> None:
+        async def settle() -> None:
+            if await self._judge.settle_case(case, is_hinted=case in self._hints):
+                self._hints.reject_case(case)
+
         try:
-            settle = partial(self._judge.settle_case, case, is_hinted=case in self._hints)
             await self._retry_executions(case.slot, settle)
         except CorruptMemoryError:
             # The case itself may be damaged. Its removal cancels this job, which must still raise.

@@ -23,7 +23,7 @@ from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
-from roundledger.planning.trials import must_await_trial
+from roundledger.planning.trials import iterate_substitutes, must_await_trial
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.reads import Blocker
@@ -278,7 +278,7 @@ class Planner:
     def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
         for packed in self._presences.remove_expired(now_ms):
             self._audits.remove_presence(unpack_presence(packed))
-        candidates = self._presences.iterate_substitutes()
+        candidates = iterate_substitutes(self._state, self._presences.iterate_substitutes())
         if now_ms >= self._next_audit_plan_ms:
             self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
             is_reconnecting = now_ms < self._reconnect_end_ms
