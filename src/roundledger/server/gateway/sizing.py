@@ -6,7 +6,7 @@ from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.rpc import NodeRole
 
 MIN_CLIENT_COUNT = 2_000
-HOSTS_PER_GATEWAY = {NodeRole.REPLICA: 4_000, NodeRole.AGGREGATOR: 12_000}
+HOSTS_PER_GATEWAY = {NodeRole.REPLICA: 6_000, NodeRole.AGGREGATOR: 12_000}
 # An aggregator would spend more on the second copy of a larger upload than it saves.
 MAX_UPLOAD_BYTES = 256 * 1024
 # Most connections are idle, so only their descriptors count.

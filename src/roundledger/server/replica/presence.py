@@ -1,10 +1,12 @@
 """Who is online. Thousands of presences travel each second, so each is packed into an integer."""
 
 from collections.abc import Iterable, Iterator
+from itertools import islice, repeat
 from typing import cast
 
-from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY, Presence
+from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.server.replica.peer_api import OnlineSets
 
@@ -13,19 +15,22 @@ OFFLINE_TIMEOUT_MS = 4_000
 MIN_REFRESH_INTERVAL_MS = 1_000
 # A refresh scans every presence.
 PRESENCES_PER_REFRESH_MS = 4
-# From the lowest bit: `accepts_substitution`, `audit_capacity` and `participant_index`.
-_INDEX_SHIFT = 1 + MAX_AUDIT_CAPACITY.bit_length()
-_CAPACITY_MASK = (1 << _INDEX_SHIFT) - 2
+# From the lowest bit: `participant_index`, which is then the hash, `accepts_substitution` and
+# `audit_capacity`.
+_SUBSTITUTION_BIT = MAX_INTEGER + 1
+_CAPACITY_UNIT = 2 * _SUBSTITUTION_BIT
 
 
 def pack_presence(presence: Presence) -> int:
-    index, capacity = presence.participant_index, presence.audit_capacity
-    return index << _INDEX_SHIFT | capacity << 1 | presence.accepts_substitution
+    flags = (
+        presence.audit_capacity * _CAPACITY_UNIT + presence.accepts_substitution * _SUBSTITUTION_BIT
+    )
+    return flags + presence.participant_index
 
 
 def unpack_presence(packed: int) -> Presence:
-    index = ParticipantIndex(packed >> _INDEX_SHIFT)
-    return Presence(index, (packed & _CAPACITY_MASK) >> 1, bool(packed & 1))
+    index = ParticipantIndex(packed & MAX_INTEGER)
+    return Presence(index, packed // _CAPACITY_UNIT, bool(packed & _SUBSTITUTION_BIT))
 
 
 class RecentPresences:
@@ -39,10 +44,9 @@ class RecentPresences:
 
     def add_presences(self, presences: Iterable[int], now_ms: int) -> list[int]:
         """Return those that are new."""
-        reported = dict.fromkeys(presences, now_ms + self._timeout_ms)
-        new_presences = [item for item in reported if item not in self._expiries_ms]
-        self._expiries_ms.update(reported)
-        return new_presences
+        expiries_ms, known_count = self._expiries_ms, len(self._expiries_ms)
+        expiries_ms.update(zip(presences, repeat(now_ms + self._timeout_ms)))
+        return list(islice(reversed(expiries_ms), len(expiries_ms) - known_count))[::-1]
 
     def remove_expired(self, now_ms: int) -> list[int]:
         if now_ms < self._min_expiry_ms:
@@ -55,16 +59,17 @@ class RecentPresences:
         return expired
 
     def list_indexes(self) -> set[ParticipantIndex]:
-        return {ParticipantIndex(item >> _INDEX_SHIFT) for item in self._expiries_ms}
+        return cast(set[ParticipantIndex], {item & MAX_INTEGER for item in self._expiries_ms})
 
     def iterate_auditors(self) -> Iterator[ParticipantIndex]:
-        return self._iterate_indexes(_CAPACITY_MASK)
+        return self._iterate_indexes(-_CAPACITY_UNIT)
 
     def iterate_substitutes(self) -> Iterator[ParticipantIndex]:
-        return self._iterate_indexes(1)
+        return self._iterate_indexes(_SUBSTITUTION_BIT)
 
     def _iterate_indexes(self, mask: int) -> Iterator[ParticipantIndex]:
-        return (ParticipantIndex(item >> _INDEX_SHIFT) for item in self._expiries_ms if item & mask)
+        indexes = (item & MAX_INTEGER for item in self._expiries_ms if item & mask)
+        return cast(Iterator[ParticipantIndex], indexes)
 
 
 class PresenceCollector:

@@ -28,8 +28,9 @@ from roundledger.server.gateway.base import Gateway
 
 # The aggregator verifies the signatures of newer keys itself.
 KEY_INTERVAL_MS = 1_000
-# A call costs the aggregator about as much as an upload, so calls wait this long for more.
-CALL_INTERVAL_MS = 20
+# A call costs the aggregator about as much as an upload, so calls wait for more.
+KEYS_PER_CALL_INTERVAL_MS = 300
+MAX_CALL_INTERVAL_MS = 20
 MAX_BATCH_COUNT = 48
 MAX_BATCH_BYTES = 4 * MEBIBYTE
 MAX_CONCURRENT_BATCHES = 2
@@ -109,6 +110,9 @@ class AggregatorGateway(Gateway):
             return result
         raise build_error(result)
 
+    def _compute_interval_seconds(self) -> float:
+        return min(MAX_CALL_INTERVAL_MS, len(self._keys) // KEYS_PER_CALL_INTERVAL_MS) / 1000
+
     def _take_batch(self) -> endpoints.UploadBatch:
         items: list[_QueuedUpload] = []
         batch_bytes = 0
@@ -136,7 +140,7 @@ class AggregatorGateway(Gateway):
                 self._abandon_outbox(error)
             del batch
             if not has_backlog:
-                await asyncio.sleep(MAX_CONCURRENT_BATCHES * CALL_INTERVAL_MS / 1000)
+                await asyncio.sleep(MAX_CONCURRENT_BATCHES * self._compute_interval_seconds())
 
     async def _take_outcomes(self) -> NoReturn:
         while True:
@@ -150,7 +154,7 @@ class AggregatorGateway(Gateway):
                 self._abandon_outbox(error)
                 continue
             self._finish_uploads([*reply.replies, *reply.errors])
-            await asyncio.sleep(CALL_INTERVAL_MS / 1000)
+            await asyncio.sleep(self._compute_interval_seconds())
 
     def _abandon_outbox(self, error: RequestError) -> None:
         """The failed call may have lost uploads or outcomes. Clients repeat them."""
