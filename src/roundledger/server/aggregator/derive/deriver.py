@@ -262,6 +262,8 @@ class Deriver:
             self._early_deltas = [(number, step.delta_digest)]
             self._store.changes.notify()
             held = await self.stepper.hash_step(step, seal_index)
+            if is_resummed:
+                await self._sums.store_early(round_, held.commit, stripe_sum)
         self._sums.keep_parity(held.commit)
         if not is_resummed:
             self._sums.latest = held.commit, stripe_sum

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 
 from roundledger.concurrency import get_monotonic_ms
@@ -23,6 +24,7 @@ from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import StripeSum
 
 # For this share of a round, a large stripe's sum waits for the memory of the previous one.
@@ -106,11 +108,28 @@ class RoundSums:
             return
         if commit := self._find_unstored_commit():
             await self._pacer.wait_for_distribution()
-            async with self._pacer.schedule_bulk_step():
+            async with self._pacer.schedule_bulk_step(), self._limit_memory(commit):
                 digests = Counter(await store.list_update_digests(commit))
                 await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
         elif self.latest and not self._awaits_screens(self.latest[0].round_number):
             self.latest = None
+
+    async def store_early(self, round_: Round, commit: StripeCommit, stripe_sum: StripeSum) -> None:
+        """Store a new sum of the oldest round, whose commit can make it final at once.
+
+        Its backup would otherwise add all updates again, in further memory, during the rollback.
+        """
+        store = self._store
+        is_oldest = commit.round_number == store.ledger.state.final_round + 1
+        if store.archive and is_oldest and round_.seal_index == commit.seal_index:
+            round_sum = RoundSum(commit, Counter(round_.list_update_digests()), stripe_sum)
+            with suppress(StorageError):
+                await self._states.sums.write_sum(round_sum)
+
+    def _limit_memory(self, commit: StripeCommit) -> AbstractAsyncContextManager[None]:
+        is_in_memory = self.latest and self.latest[0] == commit
+        is_large = self._store.stripe.holds_one_state
+        return self._pacer.resum_permits if is_large and not is_in_memory else nullcontext()
 
     def _awaits_screens(self, round_number: int) -> bool:
         """Only the screens of a sampled round read its sum."""

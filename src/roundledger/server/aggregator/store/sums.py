@@ -48,6 +48,7 @@ class SumStore:
         self._directory = f"{store.stripe.directory}/sums"
         # By round number.
         self.seal_indexes: dict[int, int] = {}
+        self._write_lock = asyncio.Lock()
 
     async def recover(self) -> None:
         disk = self._store.disk
@@ -70,10 +71,11 @@ class SumStore:
             with replace_segment(store.disk, name, is_cached=False) as segment:
                 segment.append([encode(label), encode_sum(round_sum.stripe_sum)])
 
-        await self.delete_sum(commit.round_number)
-        store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
-        await asyncio.to_thread(write_file)
-        self.seal_indexes[commit.round_number] = commit.seal_index
+        async with self._write_lock:
+            await self.delete_sum(commit.round_number)
+            store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
+            await asyncio.to_thread(write_file)
+            self.seal_indexes[commit.round_number] = commit.seal_index
         store.changes.notify()
 
     async def load_sum(self, round_number: int) -> RoundSum | None:
