@@ -1,4 +1,4 @@
-"""The core, one message and one write at a time. Replicas are named A to E."""
+"""Cases of the core that need forged or reordered messages. `transcripts/` has the others."""
 
 import pytest
 
@@ -14,115 +14,6 @@ def start_group(replica_count=3, **settings):
     group = Group(replica_count, **settings)
     group.elect(group.nodes[0])
     return group, *group.nodes
-
-
-def test_first_start_needs_every_replica():
-    group = Group(3)
-    a, b, c = group.nodes
-    c.stop()
-    group.run_for(5000)
-    assert (a.core.term, b.core.term, group.committed) == (0, 0, [])
-
-    c.restart()
-    group.elect(a)
-    assert group.format_committed() == "term(1) rejoin(A) rejoin(B) rejoin(C)"
-    assert a.is_active and b.is_active and c.is_active
-
-
-def test_commit_waits_for_a_majority_of_disks_and_for_no_tick():
-    group, a, b, c = start_group()
-    a.propose("x")
-    group.deliver_all()
-    b.finish_write()
-    group.deliver_all()
-    assert group.take_transcript() == [
-        "A->B term=1 after=4 [x] commit=4",
-        "A->C term=1 after=4 [x] commit=4",
-        "B->A term=1 matched=5 durable=4",
-        "C->A term=1 matched=5 durable=4",
-        "B->A term=1 matched=5 durable=5",
-    ]
-
-    c.finish_write()  # The leader's own write is still outstanding.
-    group.deliver_all()
-    assert group.take_transcript() == [
-        "C->A term=1 matched=5 durable=5",
-        "A->B term=1 after=5 [] commit=5",
-        "A->C term=1 after=5 [] commit=5",
-        "B->A term=1 matched=5 durable=5",
-        "C->A term=1 matched=5 durable=5",
-    ]
-
-
-def test_proposals_during_a_write_share_the_next_write():
-    _, a, _, _ = start_group()
-    for text in "xyz":
-        a.propose(text)
-    a.finish_write()
-    assert [entry.payload for entry in a.write.entries] == [b"y", b"z"]
-
-
-def test_votes_count_only_once_durable():
-    group, a, b, c = start_group()
-    a.stop()
-    b.expire_election_timeout()
-    group.deliver_all()
-    assert group.take_transcript() == [
-        "B->C term=1 pre-vote?",
-        "C->B term=1 granted",
-        "B->C term=2 vote?",
-    ]
-
-    c.finish_write()
-    group.deliver_all()
-    assert group.take_transcript() == ["C->B term=2 granted"]
-    assert not b.is_leader
-    b.finish_write()
-    assert b.is_leader
-
-
-def test_pre_vote_protects_a_live_leader():
-    group, a, _, c = start_group()
-    c.expire_election_timeout()
-    pre_votes, group.envelopes = group.envelopes, []
-    a.tick()
-    group.deliver(group.envelopes[0])
-    group.envelopes = pre_votes
-    group.settle()
-    assert group.take_transcript() == [
-        "A->B term=1 after=4 [] commit=4",
-        "C->A term=1 pre-vote?",
-        "C->B term=1 pre-vote?",
-        "A->C term=1 refused",
-        "B->C term=1 refused",
-    ]
-
-
-def test_new_leader_replaces_an_uncommitted_suffix():
-    group, a, b, c = start_group()
-    a.propose("lost")
-    group.envelopes.clear()
-    a.finish_write()
-    a.stop()
-    group.elect(b)
-    b.propose("x")
-    group.settle()
-    b.core.yield_leadership()
-    group.elect(c)
-
-    a.is_up = True
-    c.tick()
-    group.deliver_all()
-    assert [line for line in group.take_transcript() if "A" in line] == [
-        "C->A term=3 after=0 [] commit=7",
-        "A->C term=3 matched=0 durable=0",
-        "C->A term=3 after=6 [term(3)] commit=7",
-        "A->C term=3 conflict, try after=5",
-        "C->A term=3 after=4 [term(2) x term(3)] commit=7",
-        "A->C term=3 matched=7 durable=4",
-        "C->A term=3 after=7 [] commit=7",
-        "A->C term=3 matched=7 durable=4",
-    ]
 
 
 def elect_with_voter(group, candidate, voter, max_log_index):
@@ -156,37 +47,6 @@ def test_entry_of_an_earlier_term_does_not_commit_by_its_own_majority():
     assert c.get_entry(log_index).payload == b"x"
     elect_with_voter(group, b, c, log_index + 1)
     assert group.format_committed().endswith("rejoin(C) term(2) term(4)")
-
-
-def test_restored_disk_forms_no_quorum_with_a_lagging_replica():
-    group, a, b, c = start_group()
-    old_disk = b.disk
-    c.stop()
-    a.propose("x")
-    group.settle()
-    a.stop()
-    b.restart(old_disk)
-    c.is_up = True
-    group.run_for(10_000)
-    assert (b.core.term, c.core.term) == (1, 1)
-
-    a.restart()
-    group.elect(a)
-    assert group.format_committed().endswith("x term(2) rejoin(A) rejoin(B)")
-
-
-def test_restarted_replica_cannot_commit_its_own_rejoin():
-    group, a, b, c = start_group()
-    c.stop()
-    b.restart(EMPTY_DISK)
-    a.tick()
-    group.settle()
-    assert (b.core.log.durable_index, b.core.log.commit_index, b.is_active) == (5, 4, False)
-
-    c.is_up = True
-    a.tick()
-    group.settle()
-    assert b.is_active
 
 
 def test_new_nonce_voids_earlier_acknowledgements():
@@ -253,17 +113,6 @@ def test_late_ticks_of_a_busy_leader_do_not_delay_a_suspension():
     assert group.format_committed().endswith("suspend(C) confirm_suspend(C)")
 
 
-def test_suspension_leaves_a_majority():
-    group, a, b, c = start_group(suspend_timeout_ms=100)
-    c.stop()
-    group.run_for(200)
-    assert group.format_committed().endswith("suspend(C) confirm_suspend(C)")
-    b.stop()
-    group.run_for(2000)
-    assert a.core.log.last_index == len(group.committed)
-    assert not a.is_leader
-
-
 @pytest.mark.parametrize("receives_old_replies", [False, True])
 def test_leader_that_receives_nothing_new_suspends_nobody(receives_old_replies):
     group, a, b, c = start_group(suspend_timeout_ms=100)
@@ -318,13 +167,3 @@ def test_followers_that_time_out_together_do_not_split_the_vote(is_reordered):
             group.deliver(group.envelopes.pop())
     group.settle()
     assert b.is_leader and b.core.term == 2
-
-
-def test_pre_candidate_without_a_quorum_does_not_block_another():
-    group, a, b, c = start_group()
-    a.stop()
-    b.expire_election_timeout()
-    group.envelopes.clear()
-    b.tick(3)
-    group.elect(c)
-    assert c.is_leader

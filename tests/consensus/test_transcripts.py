@@ -36,8 +36,8 @@ class Interpreter:
         while not self._group.envelopes:
             node.tick()
 
-    def tick(self, name):
-        self._select_nodes(name)[0].tick()
+    def tick(self, name, tick_count="1"):
+        self._select_nodes(name)[0].tick(int(tick_count))
 
     def propose(self, name, text):
         self._select_nodes(name)[0].propose(text)
@@ -70,16 +70,27 @@ class Interpreter:
         for node in self._select_nodes(names):
             node.stop()
 
+    def resume(self, names):
+        """Let stopped replicas go on with the same processes, as after a pause."""
+        for node in self._select_nodes(names):
+            node.is_up = True
+
+    def step_down(self, name):
+        self._select_nodes(name)[0].core.yield_leadership()
+
     def save_disks(self):
         self._saved_disks = [node.disk for node in self._group.nodes]
 
     def restart(self, names, disk_kind="own"):
-        """`disk_kind` is own, empty, snapshot (the saved disk) or copy (a detected one)."""
+        """`disk_kind` is own, empty, snapshot (the saved disk), copy (a detected one) or lost (an
+        empty one, where the node directory shows that it held the log).
+        """
         for node in self._select_nodes(names):
             disk = None if disk_kind == "own" else EMPTY_DISK
             if disk_kind in ("snapshot", "copy"):
                 disk = self._saved_disks[node.index]
-            node.restart(disk, Provenance(is_copy=disk_kind == "copy"))
+            origin = node.core.own.origin * (disk_kind == "lost")
+            node.restart(disk, Provenance(known_origin=origin, is_copy=disk_kind == "copy"))
 
     def declare_lost(self, names):
         nodes = self._group.nodes
