@@ -1,6 +1,7 @@
 """Replicas join and leave a simulated cluster, by the steps of `roundledger servers`."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -168,6 +169,8 @@ async def test_added_voter_can_be_declared_lost(cluster):
     await cluster.finalize_round()
 
 
+# The leader then looks at the value before a state check finds it.
+@patch("roundledger.server.replica.voter_changes.IDLE_INTERVAL_MS", 100)
 @simulate
 async def test_wrong_value_in_the_leader_removes_no_voter(cluster):
     cluster.kill_process("participant-0")

@@ -163,10 +163,14 @@ class Monitor:
             return
         is_ordered = names == self.state.nodes.voter_names
         require_condition(is_ordered, "voters", "no order names %s", names)
+        # A learner that lost its disk after the last check copies what it lacks as a voter. Until
+        # then it is among those that have lost data, and the earlier voters keep their obligation.
+        durability, added_names = self.durability, {*names}.difference(self.voter_names)
+        wiped_names = list(filter(durability.has_lost_data, added_names))
         self.voter_names = names
         self.counts["voter_change"] += 1
         for index, encoded_entry in enumerate(self.log, 1):
-            if encoded_entry:
+            if encoded_entry and all(durability.has_stored(i, encoded_entry) for i in wiped_names):
                 self._require_entry(index, names)
 
     def _update_obligations(self, command):

@@ -38,6 +38,8 @@ from roundledger.server.waiting import Batcher
 from roundledger.storage.disk import StorageError
 
 CHECK_INTERVAL_MS = 100
+# While the run has no learner. A promotion is urgent, because certificates already count on it.
+IDLE_INTERVAL_MS = 1_000
 # Anybody can ask for the reports, and each answer costs a call to every replica.
 MIN_REPORT_INTERVAL_MS = 100
 
@@ -73,7 +75,8 @@ class VoterChanges:
                 await self._store_floor()
                 if log.is_leaving_leader():
                     await self._handover.leave_leadership()
-                await asyncio.sleep(CHECK_INTERVAL_MS / 1000)
+                is_settled = indexes == log.voter_indexes == list(state.nodes.replica_keys)
+                await asyncio.sleep((IDLE_INTERVAL_MS if is_settled else CHECK_INTERVAL_MS) / 1000)
 
     async def check_order(self, order: Signed[Order]) -> None:
         """Raise `InvalidRequestError` if it changes the nodes, and now is not the time."""
