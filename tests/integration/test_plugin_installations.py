@@ -308,7 +308,12 @@ def test_referee_tells_a_varying_slot_from_workers_that_load_other_files(
     tmp_path, install_package, loader, error_type, pattern
 ):
     site = install_package(loader)
-    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+    context = Mock(
+        run=create_toy_run(tmp_path / "run").run,
+        node_urls={},
+        random=Random(0),
+        nodes=Mock(voter_names=[]),
+    )
     importlib.import_module("toy_module")
     (tmp_path / "trigger").touch()
 
@@ -358,7 +363,12 @@ def test_plugin_may_load_a_file_that_it_generates(tmp_path, install_package, sta
 
 def test_referee_waits_without_a_restart_unless_the_release_has_changed(tmp_path, install_package):
     site = install_package("100")
-    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+    context = Mock(
+        run=create_toy_run(tmp_path / "run").run,
+        node_urls={},
+        random=Random(0),
+        nodes=Mock(voter_names=[]),
+    )
 
     async def check_referee():
         evaluator = Evaluator(context, RefereeSettings(), ComputeEngine(), Mock(), Mock())
@@ -380,7 +390,12 @@ def test_referee_waits_without_a_restart_unless_the_release_has_changed(tmp_path
 
 def test_referee_restarts_once_a_file_that_its_plugin_missed_is_restored(tmp_path, install_package):
     path = install_package(LOADERS["toy/offset.txt"]) / "toy/offset.txt"
-    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+    context = Mock(
+        run=create_toy_run(tmp_path / "run").run,
+        node_urls={},
+        random=Random(0),
+        nodes=Mock(voter_names=[]),
+    )
 
     async def check_referee():
         evaluator = Evaluator(context, RefereeSettings(), ComputeEngine(), Mock(), Mock())

@@ -305,7 +305,12 @@ def test_installation_during_a_run_stops_the_signing_of_results(tmp_path, instal
 
 def test_referee_returns_no_result_after_an_installation(tmp_path, install_plugin):
     install_plugin("100")
-    context = Mock(run=create_toy_run(tmp_path / "run").run, node_urls={}, random=Random(0))
+    context = Mock(
+        run=create_toy_run(tmp_path / "run").run,
+        node_urls={},
+        random=Random(0),
+        nodes=Mock(voter_names=[]),
+    )
 
     def install_during_computation():
         yield 1, None

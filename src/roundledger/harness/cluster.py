@@ -163,7 +163,7 @@ class LocalCluster:
         self.nodes[node_name], self.node_modules[node_name] = node, self._node_module
         if self._uses_ephemeral_ports:
             peers = {item.name: item.addresses.peer_listen for item in (*others, node)}
-            node.addresses = replace(node.addresses, peers=peers, urls=dict(self.node_urls))
+            node.addresses = replace(node.addresses, peers=peers, urls=self.node_urls)
             self._publish_urls()
         self.start_nodes(node_name)
 
@@ -295,7 +295,7 @@ class LocalCluster:
         for name, (http_port, peer_port) in listen_ports.items():
             peers = {peer: f"127.0.0.1:{routes[peer][name]}" for peer in self.nodes}
             self.nodes[name].addresses = Addresses(
-                f"127.0.0.1:{http_port}", f"127.0.0.1:{peer_port}", peers, dict(self.node_urls)
+                f"127.0.0.1:{http_port}", f"127.0.0.1:{peer_port}", peers, self.node_urls
             )
         stack.enter_context(self._published_urls)
         self._publish_urls()

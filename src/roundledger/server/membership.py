@@ -108,9 +108,9 @@ class Membership:
                     context.load_verify_locations(cadata=node.certificate_pem)
                 certificate = decode_peer_certificates(node.certificate_pem.encode())[name]
                 self._peer_keys[name] = certificate.public_key
+            self._transport.add_peer(name, node.peer_address)
             if name not in self._node_urls:
                 self._node_urls[name] = node.url
-                self._transport.add_peer(name, node.peer_address)
                 logger.info("the owner has added %s at %s", name, node.url)
         except (ConfigurationError, ssl.SSLError) as error:
             logger.warning("ignoring the order that adds %s: %s", name, error)
