@@ -25,6 +25,8 @@ from roundledger.storage.disk import StorageError
 
 # A member adopts an update that is still unconfirmed after one to two of these intervals.
 MIN_ADOPTION_INTERVAL_MS = 500
+# A large fleet's headers take longer to be accepted, and needless adoptions add to its load.
+HOSTS_PER_ADOPTION_MS = 8
 # A header is accepted only after its last stripe, so an update of many stripes waits much longer.
 ADOPTION_INTERVAL_MS_PER_STRIPE = 200
 MAX_ADOPTION_REMAINING_FRACTION = 1 / 4
@@ -142,7 +144,8 @@ class Replicator:
             ADOPTION_INTERVAL_MS_PER_STRIPE * self._store.stripe.recipe.stripe_count,
             MAX_ADOPTION_REMAINING_FRACTION * compute_remaining_ms(self._store.ledger.state),
         )
-        return max(MIN_ADOPTION_INTERVAL_MS, interval_ms)
+        fleet_ms = len(self._store.ledger.state.active_hosts) // HOSTS_PER_ADOPTION_MS
+        return max(MIN_ADOPTION_INTERVAL_MS, fleet_ms, interval_ms)
 
     async def _store_own_updates(self, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
         await self._store.store_updates(
