@@ -20,7 +20,7 @@ from random import Random
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.events import RequestFailed
+from roundledger.client.events import RequestFailed, ServersChanged
 from roundledger.client.invitation import Invitation
 from roundledger.client.node_urls import NodeFollower
 from roundledger.client.reader import Reader
@@ -280,7 +280,7 @@ class SimulatedCluster:
 
         def record_event(event):
             self.events.append(RecordedEvent(self.loop.time(), index, event))
-            if follower and isinstance(event, RequestFailed):
+            if follower and isinstance(event, RequestFailed | ServersChanged):
                 follower.refresh_requested.set()
 
         participant = self.participants[index] = ScriptedParticipant(

@@ -314,6 +314,7 @@ async def destroy_machine(injector):
     simulation = injector.simulation
     machine_names = injector.list_machine(injector.random.choice(simulation.replica_names))
     names = [name for name in machine_names if not name.startswith(NodeRole.REFEREE)]
+    names.sort(reverse=True)  # The replica first, also an added one.
     if simulation.destroyed_names or not all(map(injector.durability.can_lose_data, names)):
         return
     for name in names:

@@ -84,6 +84,10 @@ class DisputeLeft(Event, frozen=True):
     reason: str
 
 
+class ServersChanged(Event, frozen=True):
+    """The owner has added or removed a server, or changed the voting replicas."""
+
+
 class RequestFailed(Event, frozen=True):
     """A request failed, and the participant carries on."""
 
@@ -101,5 +105,6 @@ ParticipantEvent = (
     | ChallengeOpened
     | DisputeJoined
     | DisputeLeft
+    | ServersChanged
     | RequestFailed
 )

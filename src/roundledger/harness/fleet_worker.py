@@ -11,7 +11,7 @@ from weakref import WeakSet
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
-from roundledger.client.events import RequestFailed
+from roundledger.client.events import RequestFailed, ServersChanged
 from roundledger.client.node_urls import NodeFollower
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope
@@ -140,7 +140,7 @@ class FleetWorker:
         self._scope.create_task(follow_nodes())
 
     def _record_event(self, participant_index: ParticipantIndex, event: HarnessEvent) -> None:
-        if self._follower and isinstance(event, RequestFailed):
+        if self._follower and isinstance(event, RequestFailed | ServersChanged):
             self._follower.refresh_requested.set()
         event_names = self._setup.settings.event_names
         if event_names is None or type(event).__name__ in event_names:
