@@ -39,3 +39,21 @@ readmitted. Those read `tests/support/convictions.py` now. The checker judges ea
 routine pass postponed its next self-check by a round length, so a wrong referee convicted a fifth key. It no longer does.
 
 **Tests.** `tests/audits/test_probation.py`, `tests/referee/test_probation.py` and `tests/referee/test_suspicions.py`. The simulator's cheaters return, and each seed ends only when every due probation has started.
+
+## The trial of a returned key
+
+**Problem.** A machine that is still faulty fakes again when it returns. In `fleet.toml`, that second conviction restarted a round and cost 0.43 to 0.65 round lengths, as much as the first,
+although the referee checked the key's first contribution at once: a header that arrives at 0.93 of a round is summed before any verdict.
+
+| Option | Result |
+|---|---|
+| Strike it at the seal if it has no pass | Not built. An accepted contribution of an honest key could then be lost, against the promise of `accepted` |
+| Refuse its late headers | Not built. A slow honest key would never return |
+| Delay the seal | Costs what the restart costs |
+| **Log the header without accepting it, until the referee has re-executed one** | Chosen. `stored` promises no slot, and a false header convicts its signer whether or not a round holds it |
+
+On real processes the second conviction no longer appears in `delays_by_round`, in `fleet.toml` and in `uplinks/late-cheater.toml`. Returns no longer need spacing either.
+A hostile key can compute its trial honestly and fake later, which costs one restart as before.
+
+**What failed.** With a trial for every header, the second conviction of the documentation's cheater had no fraud proof, because nobody plays a game about a trial.
+A header in the first tenth of a round therefore needs none. The first version also exempted recomputed slots, and a returned key faked one as a substitute.
