@@ -15,6 +15,7 @@ from roundledger.protocol.api.stripes import (
     GET_SUM,
     GET_UPDATES,
     GET_WEIGHTS,
+    UPLOAD_STRIPE,
     ObjectRead,
 )
 from roundledger.protocol.replies import (
@@ -125,6 +126,17 @@ def test_silent_node_is_avoided_although_congestion_delays_the_hedge_beyond_each
         with suppress(TimeoutError):
             loop.run_until_complete(asyncio.wait_for(call, 3))
     assert transport.called_names == ["a", "b"]
+
+
+@pytest.mark.parametrize(("delta_ms", "expected_names"), [(1_500, ["a"]), (1, ["a", "b"])])
+def test_first_upload_may_take_as_long_as_the_download_of_a_delta(
+    loop, transport, session, delta_ms, expected_names
+):
+    session.record_latency(GET_DELTA.name, delta_ms)
+    transport.latencies_ms["a"] = 1_500
+    call = session.call(NAMES, UPLOAD_STRIPE, Read(), hedge_ms=400, deadline_ms=1_600)
+    loop.run_until_complete(call)
+    assert transport.called_names == expected_names
 
 
 def test_long_poll_is_hedged_only_when_overdue_and_does_not_wait_again(loop, transport, session):

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
 
-from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, UPLOAD_STRIPE
+from roundledger.protocol.api.stripes import GET_DELTA, GET_SUM, GET_UPDATES, UPLOAD_STRIPE
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import (
     InProgressError,
@@ -40,6 +40,8 @@ class RetryPolicy:
     refusal_count: int = 0
     # Whether a request is cheap enough to send again while every node is silent.
     repeats_silent_attempts: bool = False
+    # Its latency stands in until the endpoint has one of its own.
+    similar_endpoint_name: str = ""
 
     def classify_error(self, error: Exception) -> Reaction:
         if isinstance(error, InProgressError | QueuedError):
@@ -54,7 +56,8 @@ class RetryPolicy:
 
 
 _MESSAGE_POLICY = RetryPolicy(repeats_silent_attempts=True)
-_UPLOAD_POLICY = RetryPolicy()
+# Buffers hide an upload's progress, and a link that is slow for a delta is no faster for an update.
+_UPLOAD_POLICY = RetryPolicy(similar_endpoint_name=GET_DELTA.name)
 _ROUND_OBJECT_POLICY = RetryPolicy(missing_fraction=0)
 # A node slows these down on purpose when its link is full, so a second copy would only add load.
 _BULK_OBJECT_POLICY = RetryPolicy(missing_fraction=0, hedges_slow_transfers=False)

@@ -200,7 +200,8 @@ class Session:
             getattr(request, "wait_ms", 0),
             hedge_ms,
             min_hedge_ms,
-            self.estimate_slow_latency_ms(endpoint.name),
+            self.estimate_slow_latency_ms(endpoint.name)
+            or self.estimate_slow_latency_ms(policy.similar_endpoint_name),
             deadline_ms,
             self.max_backoff_ms,
             self.retry_timeout_ms,
