@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import pytest
 
 from roundledger.client.connection import connect_run
+from roundledger.network import http_transport
 from roundledger.network.http_server import HttpServer
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.settings import HttpSettings
@@ -60,6 +61,23 @@ def test_transport_learns_only_unknown_urls_from_the_reply_of_its_run():
                 await transport.call("added", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
             await transport.call("node", GET_RUN, Read(), timeout_ms=TIMEOUT_MS)
             assert transport.node_urls == {"node": url, "added": added_url}
+
+    run_without_stalls(scenario())
+
+
+def test_remote_replica_cannot_name_a_plaintext_port_of_the_clients_machine(monkeypatch):
+    monkeypatch.setattr(http_transport, "is_loopback", lambda host: False)
+    remote_urls = {"remote": "https://node.invalid:7000"}
+
+    async def scenario():
+        async with (
+            serve_node(RUN) as (local_url, _),
+            serve_node(RUN, node_urls={"local": local_url.upper(), **remote_urls}) as (url, _),
+            HttpTransport({"node": url}, TRUST, run_id=RUN.run_id) as transport,
+        ):
+            reply = await transport.call("node", GET_RUN, Read(), timeout_ms=TIMEOUT_MS)
+            assert reply.node_urls == remote_urls
+            assert transport.node_urls == {"node": url, **remote_urls}
 
     run_without_stalls(scenario())
 

@@ -9,7 +9,9 @@ from collections.abc import Mapping
 from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Self, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
+
+from msgspec.structs import replace
 
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_mapping import (
@@ -20,7 +22,7 @@ from roundledger.network.http_mapping import (
     VERSION_HEADER,
     format_target,
 )
-from roundledger.network.tls import ServerTrust, normalize_url, select_valid_urls
+from roundledger.network.tls import ServerTrust, is_loopback, normalize_url, select_valid_urls
 from roundledger.protocol.api.reads import RunReply
 from roundledger.protocol.api.stripes import ByteRange, RangeRead, WholeObjectRange
 from roundledger.protocol.digests import Digest
@@ -231,10 +233,23 @@ class HttpTransport:
                 reply = await self._read_reply(exchange, response, reply_type)
         finally:
             exchange.release_connection()
-        if self.run_id and isinstance(reply, RunReply):  # It names the nodes that orders added.
-            urls = select_valid_urls(reply.node_urls)
-            self.add_node_urls({name: urls[name] for name in urls if name not in self.node_urls})
+        if isinstance(reply, RunReply):
+            return cast(ReplyT, self._learn_node_urls(base_url, reply))
         return reply
+
+    def _learn_node_urls(self, base_url: str, reply: RunReply) -> RunReply:
+        """`node_urls` is unsigned, so a remote replica must not name this machine's ports.
+
+        Over https, only a server that the client trusts receives a request.
+        """
+        urls = select_valid_urls(reply.node_urls)
+        if not is_loopback(urlsplit(base_url).hostname or ""):
+            urls = {
+                name: url for name, url in urls.items() if normalize_url(url).startswith("https:")
+            }
+        if self.run_id:  # The reply names the nodes that orders added.
+            self.add_node_urls({name: urls[name] for name in urls if name not in self.node_urls})
+        return replace(reply, node_urls=urls)
 
     async def _read_reply(
         self, exchange: Exchange, response: ClientResponse, reply_type: type[ReplyT]
