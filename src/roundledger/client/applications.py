@@ -30,6 +30,8 @@ async def send_application(session: Session, application: Application) -> ApplyR
 
     results = await run_concurrently(map(send_to, session.replica_names))
     if replies := [item for item in results if isinstance(item, ApplyReply)]:
+        for reply in replies:
+            session.observe_position(reply.position)
         return max(replies, key=lambda item: (item.enroll_index or 0, item.renewal_delay_ms))
     refusals = [item for item in results if isinstance(item, InvalidRequestError)]
     if len(refusals) >= min(WITNESS_COUNT, len(results)):

@@ -69,10 +69,7 @@ async def fetch_links(session: Session) -> dict[bytes, admission.LinkStatus]:
 async def fetch_queue(session: Session, run: Run, owner_key: SigningKey) -> Queue:
     """Merge the queues of all replicas, because one that has restarted lacks applications."""
     await fetch_last_number(session)
-    proof, min_log_index = (
-        owner_key.sign(run.run_id, admission.OwnerProof()),
-        session.position.log_index,
-    )
+    proof = owner_key.sign(run.run_id, admission.OwnerProof())
     keys: dict[bytes, WaitingKey] = {}
     failures: dict[str, RequestError] = {}
 
@@ -89,10 +86,13 @@ async def fetch_queue(session: Session, run: Run, owner_key: SigningKey) -> Queu
         after_id = b""
         try:
             while True:
-                request = admission.QueueRead(proof, after_id, min_log_index=min_log_index)
+                request = admission.QueueRead(
+                    proof, after_id, min_log_index=session.position.log_index
+                )
                 reply = await session.transport.call(
                     name, admission.LIST_APPLICATIONS, request, timeout_ms=PAGE_TIMEOUT_MS
                 )
+                session.observe_position(reply.position)
                 if not reply.applications:
                     return
                 after_id = max(map(add_key, reply.applications))
