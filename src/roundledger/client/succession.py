@@ -303,6 +303,6 @@ async def _save_with_retries(
 
 
 def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
-    if successor.invite != invitation.invite:
+    if successor.invite != invitation.invite or not invitation.invite.body.issuing_run_id:
         verify_signature(successor.run_id, successor.invite, invitation.owner_key)
     save_successor(state_directory, invitation, successor)
