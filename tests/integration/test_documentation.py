@@ -1,7 +1,7 @@
 """Runs every command and Python snippet of README.md and docs/. It needs bash, curl and make.
 
-Each page's commands run in order, in one directory. `URL`, `KEY`, `INVITE` and `DIR` stand for a
-live run. A command that cannot run here must be in `SKIPPED_COMMANDS`.
+Each page's commands run in order, in one directory. `URL`, `KEY`, `INVITE`, `LINK` and `DIR` stand
+for a live run. A command that cannot run here must be in `SKIPPED_COMMANDS`.
 """
 
 import asyncio
@@ -11,21 +11,26 @@ import re
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from roundledger.client.invitation import format_invitation
-from roundledger.harness.behaviors.hosts import CorruptOperation
+from roundledger.harness.behaviors import Equivocate
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.settings import TrainingSettings
 from tests.client.scenarios import SMALL_DECODER
 from tests.cluster.support import start_test_run
+from tests.integration.test_server_changes import wait_for_next_final_round
+from tests.integration.test_stripe_moves import is_active
 from tests.support.commands import (
     TIMEOUT_SECONDS,
     create_small_run,
     list_reader_options,
     run_json,
     start_cluster,
+    start_command,
     start_nodes,
     start_volunteer,
     wait_for_status,
@@ -38,6 +43,7 @@ from tests.support.runs import TEST_TEXT
 HOST_COUNT, FINAL_ROUND, CHEATER_INDEX = 18, 40, 16
 
 RECOVERY_PATTERN = r"retire my-run|my-export|backup my-run|^roundledger up new-run"
+SERVERS_PATTERN = r"^roundledger servers \w+ (run|DIR)"
 # The reason for not running each command that matches a pattern.
 SKIPPED_COMMANDS = {
     r"^(useradd|systemctl|journalctl) |/(etc|opt)/roundledger": "it needs root on a server",
@@ -46,6 +52,7 @@ SKIPPED_COMMANDS = {
     r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
     r"^roundledger hand-over .*&&": "the page's run has no final round; another test hands over",
     RECOVERY_PATTERN: "the page's run has no final round; `test_recovery_commands` runs them",
+    SERVERS_PATTERN: "it changes the servers of all pages' run; `test_server_commands` runs them",
     r"^roundledger declare-lost DIR": "it needs a lost replica; tests/replica declares one",
     r"--model HuggingFaceTB/": "it needs the Hub; tests/integration/llama uses a local model",
     r"--witness --listen|--witness WITNESS|KEY --owner-witnesses": "tests/watch runs witnesses",
@@ -58,30 +65,38 @@ SUBSTITUTIONS = {
     r"^pytest": f"cd '{ROOT}' && pytest --collect-only",
     r"^for node .* systemctl enable .*": "roundledger up run",
     r"^(roundledger up [^-].*)": r"\1 --ephemeral-ports",
-    r"--machine ([a-e])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
+    r"--machine ([a-f])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
     r"http://127\.0\.0\.1:7400": "URL",
+    r"RUN_DIRECTORY": "DIR",
+    r"data add my-run --data \S+": "data add DIR --data docs/added-data.md",
     r"SCENARIO\.toml": "scenarios/rehearsal.toml",
 }
 # Commands that run until they are stopped, and the output which shows that they work.
 READY_PHRASES = {
     r"roundledger up [^-]": "All nodes are ready",
     r"roundledger (join|audit) INVITE(?! --round)": "Enrolled as participant",
+    r"roundledger join LINK": "waits for the owner",
 }
+
+
+def apply_substitutions(command):
+    for pattern, replacement in SUBSTITUTIONS.items():
+        command = re.sub(pattern, replacement, command)
+    return command
 
 
 def adapt_command(command):
     """Return the command to run, or None if it is skipped."""
-    for pattern, replacement in SUBSTITUTIONS.items():
-        command = re.sub(pattern, replacement, command)
+    command = apply_substitutions(command)
     return None if any(re.search(pattern, command) for pattern in SKIPPED_COMMANDS) else command
 
 
 async def train_example_run(path):
     training = TrainingSettings(program_settings=SMALL_DECODER)
     async with start_test_run(path, HOST_COUNT, training=training, replica_count=1) as test_run:
-        await test_run.start_hosts(
-            HOST_COUNT, {CHEATER_INDEX: [CorruptOperation()]}, is_auditor=True
-        )
+        # A false operation has no short proof if the referee's re-execution ends first.
+        behaviors = {CHEATER_INDEX: [Equivocate("committed")]}
+        await test_run.start_hosts(HOST_COUNT, behaviors, is_auditor=True)
         await test_run.wait_for_state(lambda state: state.final_round >= FINAL_ROUND)
         await asyncio.to_thread(run_json, "pause", path)
     return test_run.owner
@@ -93,6 +108,9 @@ def fill_placeholders(tmp_path_factory):
         if "INVITE" in command:
             (invitation,) = owner.create_invitations(1, is_auditor=True)
             command = re.sub(r"\bINVITE\b", format_invitation(invitation), command)
+        if "LINK" in command:
+            link = run_json("sign-up", "create", owner.directory.path, "--quota", 1)["link"]
+            command = re.sub(r"\bLINK\b", link, command)
         command = re.sub(r"(?<!--directory )\bDIR\b", str(owner.directory.path), command)
         command = re.sub(r"\bKEY\b", owner.key.public_key.hex(), command)
         return re.sub(r"\bURL\b", cluster["node_urls"]["replica-0"], command)
@@ -164,6 +182,33 @@ def test_recovery_commands(tmp_path):
     run_line(restore)
     with run_in_background(start, "All nodes are ready"):
         assert run_json("status", "new-run")["owner_key"] == key
+
+
+@pytest.mark.usefixtures("working_directory")
+@pytest.mark.parametrize("page_name", ["operations.md", "storage.md"])
+def test_server_commands(tmp_path, page_name):
+    """The page adds a fourth node of one role, and removes the first."""
+    commands = filter(re.compile(SERVERS_PATTERN).search, list_commands(ROOT / "docs" / page_name))
+    addition, *others = (apply_substitutions(item).replace("DIR", "run") for item in commands)
+    create_small_run(path := tmp_path / "run", first_port=find_free_ports())
+    with ExitStack() as stack:
+
+        def start_node(name):
+            stack.enter_context(start_command(path / f"{name}.log", "node", path / "nodes" / name))
+
+        for name in RunDirectory(path).read_urls().urls:
+            start_node(name)
+        stack.enter_context(start_volunteer(path, "host"))
+        wait_for_next_final_round(path)
+        name = run_json(*addition.split()[1:], "--port", find_free_ports())["node"]
+        start_node(name)
+        if name.startswith("aggregator"):
+            wait_for_status(path, partial(is_active, name))
+        for command in others:
+            run_json(*command.replace("replica-5", name).split()[1:])
+        wait_for_next_final_round(path)
+        status = run_json("status", path)
+    assert is_active(name, status) and not is_active(name.replace("3", "0"), status)
 
 
 async def run_snippets(snippets, path):
