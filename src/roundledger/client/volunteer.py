@@ -19,6 +19,7 @@ from roundledger.client.events import (
     ParticipantEvent,
     ProgressChanged,
     RequestFailed,
+    ServersChanged,
 )
 from roundledger.client.hash_seeds import (
     has_pinned_hash_seed,
@@ -217,7 +218,7 @@ async def join_run(
         def handle_event(event: ParticipantEvent) -> None:
             if isinstance(event, Enrolled):  # A restored ledger can assign another index.
                 set_credential(event.participant_index)
-            elif isinstance(event, RequestFailed | DisputeJoined):
+            elif isinstance(event, RequestFailed | DisputeJoined | ServersChanged):
                 url_follower.refresh_requested.set()
                 watcher.check_requested.set()
             elif isinstance(event, ProgressChanged):
