@@ -211,10 +211,13 @@ class Replica:
 
     def collect_metrics(self) -> dict[str, float]:
         status = self._status.build_status()
+        training = status.training
         optional = {
             "roundledger_loss_nats": status.loss and status.loss.loss_micronats / 1e6,
             "roundledger_best_loss_nats": status.best_loss
             and status.best_loss.loss_micronats / 1e6,
+            "roundledger_learning_rate": training and training.learning_rate,
+            "roundledger_final_tokens_total": training and training.final_token_count,
             "roundledger_online_hosts": status.online_host_count,
             "roundledger_online_auditors": status.online_auditor_count,
         }
