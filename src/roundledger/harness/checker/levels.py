@@ -27,7 +27,8 @@ class LevelRules:
                 if key <= old_key or report.round_number > before.last_opened_round:
                     self._add_violation(log_index, f"{report} is out of order")
                 self._reports[report.participant_index] = report
-            case entries.OpenRound(round_number):
+            # The interpreter has reported a round that must not open, and has no attempt for it.
+            case entries.OpenRound(round_number) if round_number < len(self._timeline.attempts):
                 attempt = self._timeline.attempts[round_number][-1]
                 if round_number > before.last_opened_round and decision.upper_hosts:
                     attempt.upper_hosts = self._list_requesting_hosts(log_index)
