@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 
 from roundledger.client.invitation import format_invitation
-from roundledger.harness.behaviors import Equivocate
+from roundledger.harness.behaviors.hosts import CorruptOperation
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.settings import TrainingSettings
 from tests.client.scenarios import SMALL_DECODER
@@ -94,9 +94,9 @@ def adapt_command(command):
 async def train_example_run(path):
     training = TrainingSettings(program_settings=SMALL_DECODER)
     async with start_test_run(path, HOST_COUNT, training=training, replica_count=1) as test_run:
-        # A false operation has no short proof if the referee's re-execution ends first.
-        behaviors = {CHEATER_INDEX: [Equivocate("committed")]}
-        await test_run.start_hosts(HOST_COUNT, behaviors, is_auditor=True)
+        await test_run.start_hosts(
+            HOST_COUNT, {CHEATER_INDEX: [CorruptOperation()]}, is_auditor=True
+        )
         await test_run.wait_for_state(lambda state: state.final_round >= FINAL_ROUND)
         await asyncio.to_thread(run_json, "pause", path)
     return test_run.owner
