@@ -52,6 +52,8 @@ class CollusionModel(RefereeSimulation):
         self.has_high_leverage = False
         # Whether the repeat rate stays at the policy's, the most that withholding can achieve.
         self.pins_repeat_rate = False
+        # Slow keys can give only a lower slot a spare audit.
+        self.fakes_upper_slots = True
         # The share of the duplicate and best-effort audits of a fake that honest auditors finish.
         self.best_effort_share = 1.0
         # Whether keys on probation fake before the others, while most partners remain.
@@ -72,6 +74,13 @@ class CollusionModel(RefereeSimulation):
         for machine in self.machines[COLLUDER_COUNT : COLLUDER_COUNT + count]:
             machine.is_host, machine.offline_end_ms = False, math.inf
             self.planner.remove_presence(Presence(machine.index, MIN_AUDIT_CAPACITY, False))
+
+    def report_levels(self) -> None:
+        for machine in self.machines[:COLLUDER_COUNT]:
+            machine.is_host = self.fakes_upper_slots
+        super().report_levels()
+        for machine in self.machines[:COLLUDER_COUNT]:
+            machine.is_host = False
 
     def list_colluders(self) -> list[int]:
         return [index for index in range(COLLUDER_COUNT) if index not in self.state.convictions]
@@ -195,6 +204,7 @@ def run_seed(options, seed: int) -> Counter:
     colluder_duty = options.colluder_duty or min(COLLUDER_DUTY, *workload.duties)
     model = CollusionModel(audits, options.fakes_per_round, seed, workload, colluder_duty)
     model.pins_repeat_rate = options.pin_repeat_rate
+    model.fakes_upper_slots = not options.lower_fakes
     model.has_high_leverage = options.high_leverage
     model.prefers_probation = options.probation_first
     model.run_tick()
@@ -223,6 +233,7 @@ def main() -> None:
     parser.add_argument("--pin-repeat-rate", action="store_true", help="the worst withholding")
     parser.add_argument("--speed-spread", type=float, help="log-uniform, instead of fleet.toml's")
     parser.add_argument("--upper-step-factor", type=int, default=1, help="of the upper work level")
+    parser.add_argument("--lower-fakes", action="store_true", help="colluders keep the lower level")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:

@@ -113,5 +113,5 @@ def test_passes_of_a_key_with_a_large_share_get_spare_audits_first():
     script.disconnect_auditors(heavy)  # Which ends their shares.
     spares.add_rows(round_.list_rows())
     passers = {item.row: item.audits.auditor_indexes[0] for item in round_.iterate_contributions()}
-    order = [passers[row] in heavy for row in spares.take_rows()]
+    order = [passers[row] in heavy for row in spares.take_rows(1)]
     assert Counter(order[:60]) == {True: 60} and len(order) == 200
