@@ -48,4 +48,4 @@ Each way takes about 10 ns per parameter. At full size, 1.74 bytes and 14 deltas
 - A review found that a prefetch which no load claimed could hold every permit for as long as a mirror trickled. It now has its own permits, and ends after a round. An object's size and name were also unchecked.
 - nginx's `proxy_cache_lock` polls every 500 ms, which showed as latency of the mirror.
 
-**Left open.** The mirror's URL is unsigned, as the replicas' list of node URLs is. A compromised aggregator can make clients send a GET, without a credential, for a name of the mirror's form to a port on their own machine.
+- The mirror's URL was unsigned, so a compromised aggregator could make clients send a GET to a port on their own machine. The owner now signs it, and the signature is a setting. In the manifest, the URL could never change; an order would have needed a ledger revision and a read by every client.
