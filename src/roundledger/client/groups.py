@@ -66,11 +66,17 @@ async def call_group(
     request: RequestT,
     *,
     transport: Transport | None = None,
+    caller: Session | None = None,
     **options: Any,
 ) -> ReplyT:
-    """Like `Session.call` with the members of a stripe's group, also if they change meanwhile."""
+    """Like `Session.call` with the members of a stripe's group, also if they change meanwhile.
+
+    `caller` is a copy of `session` with other timeouts. It must not read the groups, because
+    `session` would miss the position of that reply.
+    """
     group = GroupTransport(session, manifest, [stripe_index], transport)
-    return await session.call(group.names, endpoint, request, transport=group, **options)
+    caller = caller or session
+    return await caller.call(group.names, endpoint, request, transport=group, **options)
 
 
 class GroupTransport:

@@ -82,11 +82,12 @@ class MirrorClient:
                 LOCATE_DELTA if isinstance(lookup, DeltaLookup) else LOCATE_WEIGHTS
             )
             location = await call_group(
-                brief_session,
+                session,
                 self._manifest,
                 lookup.stripe_index,
                 endpoint,
                 lookup,
+                caller=brief_session,
                 verify_reply=self._verify_url,
             )
         except UnavailableError:

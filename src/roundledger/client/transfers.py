@@ -272,10 +272,10 @@ class Downloader:
         if not download.list_missing(range(download.total_bytes)):
             return
         if download.endpoint is stripes.GET_WEIGHTS:
-            download.location = await mirror.locate_objects(session, WeightsLookup(*fields))
+            download.location = await mirror.locate_objects(self.session, WeightsLookup(*fields))
         elif download.endpoint is stripes.GET_DELTA and not download.location:
             lookup = DeltaLookup(*fields, request.digest)
-            download.location = await mirror.locate_objects(session, lookup)
+            download.location = await mirror.locate_objects(self.session, lookup)
         parts = _list_mirror_parts(download)
         pending = iter(parts)
 
@@ -354,7 +354,8 @@ class Downloader:
         self, session: Session, node_name: str | None, download: Download, span: range
     ) -> None:
         """Ask `node_name`, or without one the stripe's group."""
-        call = partial(call_group, session, self.manifest, download.request.stripe_index)
+        stripe_index = download.request.stripe_index
+        call = partial(call_group, self.session, self.manifest, stripe_index, caller=session)
         call = partial(session.call, [node_name]) if node_name else call
         missing_offsets = download.list_missing(span)
         offsets = iter(missing_offsets)
