@@ -8,6 +8,7 @@ import pytest
 
 from roundledger.client.groups import call_group, list_group_names
 from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
 from roundledger.protocol.api.fingerprints import (
     READ_FINGERPRINTS,
     STORE_FINGERPRINTS,
@@ -149,10 +150,27 @@ async def test_a_target_with_a_short_disk_never_replaces_the_source():
     capacity_bytes, cluster.disks[3].capacity_bytes = cluster.disks[3].capacity_bytes, 2_000
     cluster.place_stripes((3, 1, 2))
     await asyncio.sleep(20)
-    assert cluster.get_progress().missing_part == "disk space"
+    assert not cluster.get_progress() and "no_space_for_stripe" in cluster.list_problems(3)
     cluster.disks[3].capacity_bytes = capacity_bytes
     await cluster.finish_moves()
     await wait_until(lambda: cluster.list_files(3, "backup") == cluster.list_files(1, "backup"))
+
+
+@run_simulated
+async def test_a_copy_that_does_not_fit_leaves_the_space_that_rounds_need():
+    groups = (0, 1, 2), (0, 1, 3)
+    cluster = await MovingCluster(stripe_groups=groups, parameter_count=2**15).start()
+    await cluster.run_rounds(20, is_finalized=True)
+    await cluster.wait_for_history()
+    disk, space = cluster.disks[2], cluster.nodes[2].members[0].store.space
+    disk.capacity_bytes = disk.get_used_bytes() * 3 // 2 + 2 * space.count_required_bytes()
+    cluster.place_stripes(groups[0], groups[0])
+    await asyncio.sleep(20)
+    progress = cluster.get_progress()
+    assert progress.missing_round_count and progress.missing_part == "disk space"
+    assert space.can_open_round()
+    cluster.place_stripes(*groups)
+    await wait_until(lambda: not cluster.list_files(2, "stripe-1"))
 
 
 @run_simulated
@@ -239,6 +257,23 @@ async def test_a_client_finds_a_group_whose_members_have_all_left(fate):
     async with asyncio.timeout(30 if fate == "silent" else 1):
         assert (await call_group(session, manifest, 0, GET_DELTA, request)).data
     assert list_group_names(session, manifest, 0) == cluster.state.groups[0].member_names
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+@run_simulated
+async def test_a_download_that_reads_the_groups_advances_the_position_of_its_session(is_delta):
+    cluster = await start_move()
+    await replace_whole_group(cluster)
+    session = Session(cluster.network.create_transport("client"), ["replica-0"], Random(0))
+    downloader, commit = Downloader(session, cluster.state.manifest), cluster.state.head_commit
+    result = commit.results[0]
+    if is_delta:
+        downloader._mirror._start_bypass(60_000)
+        await downloader.fetch_delta(0, commit.round_number, result.delta, is_optional=True)
+    else:
+        download = downloader.plan_weights(0, commit.round_number, result.weights)
+        await downloader.complete_download(download)
+    assert session.position.log_index == session.groups.log_index > 0
 
 
 @run_simulated

@@ -15,6 +15,8 @@ from roundledger.server.aggregator.stripe import Stripe, format_stripe_directory
 from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, RECOVERABLE_ERRORS
 from roundledger.server.waiting import ChangeNotifier
 
+PROBLEM_CODE = "no_space_for_stripe"
+
 logger = logging.getLogger(__name__)
 
 
@@ -48,8 +50,9 @@ class StripeHoldings:
             self._group_changes.notify()
 
     async def recover(self) -> None:
-        """Index the stripes that this node holds now. The ledger must be current."""
-        await run_concurrently(map(self._recover_member, self._list_held_indexes()))
+        """Index the stripes that a quorum may count on. The ledger must be current."""
+        indexes = filter(self._is_source, self._list_held_indexes())
+        await run_concurrently(map(self._recover_member, indexes))
 
     async def run(self, run_member: Callable[[GroupMember], Coroutine[Any, Any, None]]) -> None:
         stripe_indexes = range(len(self._ledger.state.groups))
@@ -57,6 +60,9 @@ class StripeHoldings:
 
     def _is_held(self, stripe_index: int) -> bool:
         return self._own_index in self._ledger.state.groups[stripe_index].holder_indexes
+
+    def _is_source(self, stripe_index: int) -> bool:
+        return self._own_index in self._ledger.state.groups[stripe_index].source_indexes
 
     def _list_held_indexes(self) -> list[int]:
         return list(filter(self._is_held, range(len(self._ledger.state.groups))))
@@ -73,10 +79,8 @@ class StripeHoldings:
                 if self._is_held(index):
                     scope.create_task(hold_stripe())
                 await self._group_changes.wait_until(lambda: not self._is_held(index), None)
-            if member := self.members.pop(index, None) or self._recovering.pop(index, None):
-                await member.close()
-                self._shared.backlog.stripe_count = max(1, len(self._shared.stripes))
-                self._shared.reportable.notify()
+            await self._close_member(index)
+            self._shared.context.problems.clear_problem(PROBLEM_CODE, subject=str(index))
             await self._retry_step(partial(self._delete_released_copy, index))
             await self._group_changes.wait_until(partial(self._is_held, index), None)
 
@@ -92,8 +96,26 @@ class StripeHoldings:
             stripe = Stripe(state.manifest, self._settings, index, max(1, held_count))
             self._recovering[index] = GroupMember(stripe, self._shared)
             self._shared.backlog.stripe_count = len(self._shared.stripes)
+            await self._require_space(index)
         await self._recovering[index].recover()
         self.members[index] = self._recovering.pop(index)
+
+    async def _require_space(self, index: int) -> None:
+        """A learner's reservation must not stop the rounds of the node's other stripes."""
+        problems, space = self._shared.context.problems, self._recovering[index].space
+        if self._is_source(index) or space.has_margin():
+            problems.clear_problem(PROBLEM_CODE, subject=str(index))
+            return
+        message = f"its disk has too little space to start a copy of stripe {index}"
+        problems.report_problem(PROBLEM_CODE, message, subject=str(index))
+        await self._close_member(index)
+        raise UnavailableError(message)
+
+    async def _close_member(self, index: int) -> None:
+        if member := self.members.pop(index, None) or self._recovering.pop(index, None):
+            await member.close()
+            self._shared.backlog.stripe_count = max(1, len(self._shared.stripes))
+            self._shared.reportable.notify()
 
     async def _delete_released_copy(self, index: int) -> None:
         """A ledger that merely omits this node may be an old copy, so it justifies no deletion."""

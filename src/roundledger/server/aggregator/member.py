@@ -20,7 +20,7 @@ from roundledger.server.aggregator.ingest.pending import PendingUpdates
 from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ingest.uploads import UploadHandler
 from roundledger.server.aggregator.ledger_view import LedgerView
-from roundledger.server.aggregator.member_scope import ClosableDisk, ClosableProblems
+from roundledger.server.aggregator.member_scope import ClosableDisk, ClosableProblems, StripeSpace
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
@@ -101,8 +101,10 @@ class GroupMember:
             context, ledger, stripe.index, stripe.settings.peer_timeout_ms
         )
 
+        self.space = StripeSpace(shared.space, lambda: peers.is_member)
+        space = cast(DiskSpace, self.space)
         self.store = store = StripeStore(
-            stripe, ledger, context.disk, shared.space, shared.archive, shared.backup_archive
+            stripe, ledger, context.disk, space, shared.archive, shared.backup_archive
         )
         self.states = states = StateStore(store, pacer, shared.load_initial_weights)
         self._weights_store = WeightsStore(store)
@@ -272,8 +274,9 @@ class GroupMember:
             return None
         numbers, last_round = self.maintenance.list_incomplete_rounds(), move.required_round
         unlisted_count = max(0, last_round - self.store.catalog.listed_round)
+        round_bytes = self.stripe.count_round_bytes(len(self.store.ledger.state.active_hosts))
         parts = {
-            "disk space": self._shared.space.can_open_round(),
+            "disk space": self.space.has_margin(0 if self.peers.is_member else round_bytes),
             "the head's weights": self.is_ready(),
             "a final checkpoint": self._final_state.can_roll_back(),
             "an added dataset": self._shared.has_added_data(),

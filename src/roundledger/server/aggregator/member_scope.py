@@ -9,10 +9,13 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk, StorageError
 
 CLOSE_POLL_MS = 10
+# A move leaves space for this many rounds beyond what a new round needs.
+MOVE_MARGIN_ROUNDS = 1
 
 
 class ClosableDisk:
@@ -43,6 +46,32 @@ class ClosableDisk:
         finally:
             with self._lock:
                 self._call_count -= 1
+
+
+class StripeSpace:
+    """A `DiskSpace` of which a copy that counts for no quorum takes nothing that rounds need."""
+
+    def __init__(self, space: DiskSpace, is_member: Callable[[], bool]) -> None:
+        self._space = space
+        self._is_member = is_member
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._space, name)
+
+    def has_room(self, byte_count: int, use: SpaceUse) -> bool:
+        return self._has_spare_room(byte_count) and self._space.has_room(byte_count, use)
+
+    def allocate_bytes(self, byte_count: int, use: SpaceUse) -> None:
+        if not self._has_spare_room(byte_count):
+            raise StorageError(f"cannot write {byte_count} bytes: new rounds need that space")
+        self._space.allocate_bytes(byte_count, use)
+
+    def has_margin(self, byte_count: int = 0) -> bool:
+        space = self._space
+        return space.free_bytes - byte_count > space.count_required_bytes(MOVE_MARGIN_ROUNDS)
+
+    def _has_spare_room(self, byte_count: int) -> bool:
+        return self._is_member() or self.has_margin(byte_count)
 
 
 class ClosableProblems(ProblemRegistry):
