@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from roundledger.client import connection, node_urls, volunteer
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.invitation import Invitation
-from roundledger.client.reader import Reader
+from roundledger.protocol.api.reads import RunReply
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.replies import Position
 from tests.network.test_wrong_nodes import serve_node
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run, derive_seed
@@ -49,16 +50,15 @@ def test_volunteer_refuses_another_run_at_its_urls(keyed_run, invitation):
 
 
 @pytest.mark.parametrize("is_same_run", [True, False])
-def test_volunteer_adopts_only_the_urls_of_its_own_run(
-    keyed_run, tmp_path, monkeypatch, is_same_run
-):
+def test_volunteer_adopts_only_the_urls_of_its_own_run(keyed_run, tmp_path, is_same_run):
     run, urls = keyed_run.run, {"referee-3": "https://b.invalid"}
     served = run if is_same_run else build_child_run(keyed_run, None)
     published_urls = urls | {"referee-4": "https://b.invalid:65537"}
-    monkeypatch.setattr(Reader, "fetch_run", AsyncMock(return_value=(served, published_urls)))
+    reply = RunReply(Position(0, 0), served.signed_manifest, published_urls)
+    transport = Mock(call=AsyncMock(return_value=reply))
 
     async def follow_urls():
-        follower = node_urls.UrlFollower(Mock(), RunResources(run, ()), {}, tmp_path / "urls")
+        follower = node_urls.UrlFollower(transport, RunResources(run, ()), {}, tmp_path / "urls")
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(follower.run(), 2 * node_urls.MAX_REFRESH_INTERVAL_MS / 1000)
 
@@ -69,7 +69,7 @@ def test_volunteer_adopts_only_the_urls_of_its_own_run(
 def test_volunteer_keeps_its_options_and_waits_out_an_outage_only_with_a_saved_key(
     keyed_run, invitation, tmp_path, monkeypatch
 ):
-    fetch_run, create_participant = AsyncMock(return_value=(keyed_run.run, {}, "")), Mock()
+    fetch_run, create_participant = AsyncMock(return_value=(keyed_run.run, {}, "", None)), Mock()
     create_participant.return_value.enroll = AsyncMock()
     monkeypatch.setattr(volunteer, "_fetch_run", fetch_run)
     monkeypatch.setattr(volunteer, "Participant", create_participant)

@@ -13,6 +13,7 @@ from roundledger.protocol.manifest import ParentLink
 from roundledger.protocol.orders import Order, Pause, Probation, Revoke
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.admission.succession import SuccessionService
 from roundledger.server.replica.api import ownership as ownership_service
 from tests.replica.cluster import ReplicaCluster
 from tests.replica.services import ScriptedReplica, run_simulated
@@ -49,7 +50,7 @@ async def test_successor_without_its_invites_refuses_no_claim():
     replica = ScriptedReplica()
     parent = ParentLink(bytes(32), 1, bytes(32), 0)
     applier = Mock(state=Mock(manifest=replace(replica.state.manifest, parent=parent)))
-    service = ownership_service.OwnershipService(Mock(inherited_invites={}), applier)
+    service = SuccessionService(Mock(inherited_invites={}), applier, Mock())
     claim = replica.keyed_run.sign_as(0, ownership.InviteClaim(0))
     with pytest.raises(UnavailableError, match=r"invites\.bin"):
         await service.claim_invite(ownership.ClaimRequest(claim))
@@ -58,7 +59,7 @@ async def test_successor_without_its_invites_refuses_no_claim():
 @run_simulated
 async def test_orders_are_listed_in_bounded_pages_after_a_barrier():
     replica = ScriptedReplica()
-    service = ownership_service.OwnershipService(Mock(), replica)
+    service = ownership_service.OwnershipService(replica)
     for action in (Pause(), Revoke(tuple(range(1000, 30_000))), Pause()):
         replica.apply_order(action)
     for after_number, expected_numbers in [(0, [1, 2]), (1, [2]), (2, [3]), (3, [])]:

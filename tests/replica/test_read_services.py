@@ -14,6 +14,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.orders import Pause
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.server.replica.admission.succession import SuccessionService
 from roundledger.server.replica.api import activity
 from roundledger.server.replica.api import reads as read_service
 from roundledger.server.replica.api.ownership import OwnershipService
@@ -26,7 +27,7 @@ from tests.simulation.loop import SimulatedLoop
 async def test_every_read_checks_its_log_index_and_epoch_first():
     replica = ScriptedReplica()
     replica.prepare_read.side_effect = replica.synchronize.side_effect = UnavailableError("behind")
-    owner_reads = OwnershipService(Mock(), replica)
+    owner_reads = OwnershipService(replica)
     for handle_read, request in [
         (replica.reads.get_run, Empty()),
         (replica.reads.list_rounds, reads.RoundsRead()),
@@ -196,7 +197,7 @@ async def test_inherited_invite_goes_only_to_its_key():
     replica = ScriptedReplica()
     keyed_run = replica.keyed_run
     inherited = Mock(public_key=keyed_run.get_participant_key(0).public_key)
-    service = OwnershipService(Mock(inherited_invites={0: inherited}), replica)
+    service = SuccessionService(Mock(inherited_invites={0: inherited}), replica, Mock())
 
     async def claim_invite(signer_index, index):
         claim = keyed_run.sign_as(signer_index, ownership.InviteClaim(index))
@@ -212,7 +213,7 @@ async def test_inherited_invite_goes_only_to_its_key():
 @run_simulated
 async def test_used_numbers_count_the_orders():
     replica = ScriptedReplica()
-    service = OwnershipService(Mock(), replica)
+    service = OwnershipService(replica)
     assert (await service.get_used_numbers(Empty())).last_order_number == 0
     replica.apply_order(Pause())
     assert (await service.get_used_numbers(Empty())).last_order_number == 1
