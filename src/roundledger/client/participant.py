@@ -26,6 +26,7 @@ from roundledger.client.events import (
     ParticipantEvent,
     ProgressChanged,
     RequestFailed,
+    ServersChanged,
 )
 from roundledger.client.host import Host
 from roundledger.client.levels import LevelSelector
@@ -150,6 +151,7 @@ class Participant:
         self._signing_history = signing_history
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
+        self._node_order_number = 0
         self._watcher = RestoreWatcher(self._context)
         self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
 
@@ -231,6 +233,9 @@ class Participant:
         resources = context.resources
         resources.exclusions.observe_duties(duties, poller.source_name)
         self._watcher.observe_duties(duties)
+        if duties.node_order_number != self._node_order_number:
+            self._node_order_number = duties.node_order_number
+            context.emit_event(ServersChanged())
         resources.round_ms = context.downloader.round_ms = duties.round_ms or policy.round_ms
         resources.move_timeout_ms = duties.move_timeout_ms or policy.move_timeout_ms
         _configure_session(context.session, self.manifest, resources.round_ms, duties.host_count)

@@ -110,6 +110,8 @@ class Duties(Reply, frozen=True):
     probation: ProbationStatus = ProbationStatus.AVAILABLE
     # Set if the run has two work levels.
     levels: LevelDuties | None = None
+    # That of the latest order about servers. When it changes, ask for the run's nodes again.
+    node_order_number: Unsigned = 0
 
 
 class PresentedPass(Message, frozen=True):
