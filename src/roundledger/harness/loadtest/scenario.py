@@ -137,6 +137,7 @@ class FaultKind(StrEnum):
     REVOKE = "revoke"
     PAUSE_RUN = "pause_run"
     AMEND_AUDITS = "amend_audits"
+    SIGN_UP = "sign_up"
     ADD_MACHINE = "add_machine"
     REMOVE_MACHINE = "remove_machine"
 
@@ -144,7 +145,7 @@ class FaultKind(StrEnum):
 KILLING_KINDS = (FaultKind.KILL, FaultKind.WIPE, FaultKind.RESTORE, FaultKind.POWER_LOSS)
 MACHINE_CHANGE_KINDS = (FaultKind.ADD_MACHINE, FaultKind.REMOVE_MACHINE)
 # These kinds are orders of the owner.
-_UNTARGETED_KINDS = (FaultKind.PAUSE_RUN, FaultKind.AMEND_AUDITS)
+_UNTARGETED_KINDS = (FaultKind.PAUSE_RUN, FaultKind.AMEND_AUDITS, FaultKind.SIGN_UP)
 ORDER_KINDS = (FaultKind.REVOKE, *_UNTARGETED_KINDS)
 
 
