@@ -94,6 +94,7 @@ class RoundSums:
             ) and store.holds_updates(round_):
                 digests = await store.list_update_digests(commit)
                 return await self._create_running_sum(round_, stored).correct(digests)
+            del stored  # Its memory serves the next source.
         if store.catalog.is_incomplete(number) and (backup := await store.backups.find_sum(commit)):
             return backup
         if index := await store.find_sum_index(commit):
@@ -106,13 +107,16 @@ class RoundSums:
         await files.delete_sums_before(self._states.get_final_snapshot_round() + 1)
         if not self._states.has_head_state():
             return
-        if commit := self._find_unstored_commit():
+        commits = self._list_unstored_commits()
+        if self.latest and self.latest[0] in commits:
+            commits = [self.latest[0]]
+        elif self.latest and not self._awaits_screens(self.latest[0].round_number):
+            self.latest = None
+        if commit := next(iter(commits), None):
             await self._pacer.wait_for_distribution()
             async with self._pacer.schedule_bulk_step(), self._limit_memory(commit):
                 digests = Counter(await store.list_update_digests(commit))
                 await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
-        elif self.latest and not self._awaits_screens(self.latest[0].round_number):
-            self.latest = None
 
     async def store_early(self, round_: Round, commit: StripeCommit, stripe_sum: StripeSum) -> None:
         """Store a new sum of the oldest round, whose commit can make it final at once.
@@ -140,18 +144,18 @@ class RoundSums:
             round_.commit and (round_.audits.is_screened or is_fully_audited(state, round_))
         )
 
-    def _find_unstored_commit(self) -> StripeCommit | None:
+    def _list_unstored_commits(self) -> list[StripeCommit]:
+        """The oldest is first, because its backup needs its sum soonest."""
         store, stripe = self._store, self._store.stripe
-        for round_ in reversed(store.ledger.state.rounds.values()):
-            if (
-                round_.commit
-                and self._states.sums.seal_indexes.get(round_.round_number) != round_.seal_index
-                and stripe.is_sum_worth_storing(round_.commit.contribution_count)
-                and store.holds_updates(round_)
-                and store.space.has_room(stripe.weights_bytes, SpaceUse.OPTIONAL)
-            ):
-                return stripe.extract_commit(round_.commit)
-        return None
+        return [
+            stripe.extract_commit(round_.commit)
+            for round_ in store.ledger.state.rounds.values()
+            if round_.commit
+            and self._states.sums.seal_indexes.get(round_.round_number) != round_.seal_index
+            and stripe.is_sum_worth_storing(round_.commit.contribution_count)
+            and store.holds_updates(round_)
+            and store.space.has_room(stripe.weights_bytes, SpaceUse.OPTIONAL)
+        ]
 
     async def _obtain_running_sum(self, round_: Round) -> RunningSum:
         number = round_.round_number
