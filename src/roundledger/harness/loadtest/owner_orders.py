@@ -5,6 +5,7 @@ import asyncio
 from roundledger.client.session import Session
 from roundledger.harness.loadtest.machine_changes import MachineChanges
 from roundledger.harness.loadtest.scenario import MACHINE_CHANGE_KINDS, Fault, FaultKind
+from roundledger.harness.loadtest.sign_ups import sign_up_keys
 from roundledger.owner.signing import Owner
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -33,6 +34,8 @@ class OwnerOrders:
         if fault.audits:
             policy = owner.run.manifest.policy.audit if is_undo else fault.audits.build_policy()
             action = orders.AmendAuditPolicy(policy)
+        elif fault.kind is FaultKind.SIGN_UP:
+            action = await sign_up_keys(owner, self._session)
         elif fault.kind is FaultKind.REVOKE:
             action = orders.Reinstate(indexes) if is_undo else orders.Revoke(indexes)
         else:
