@@ -57,3 +57,48 @@ What remains is the audits' latency: in the traced runs, a round that held an un
 - The virtual-time run of a scenario (`experiments/simulated_load.py`) takes two to four times real time. It is useful for separating the protocol's losses from the machine's, not for speed.
 
 **Not built.** A fraud proof against a challenger could convict it without a re-execution, which would save a fifth of the work. But the header would need a new draw, which gives a colluder a second chance for the price of one key.
+
+## Workers, hints and a later pause
+
+On an idle machine `wrong-value.toml` then scored 0.872 with a lag of 11.2. We blamed the audits' latency above, and for that scenario it was wrong. A trace in virtual time with 315 keys showed nearly every conviction before its
+round's seal. Most of the 7.15 lost rounds were pauses and presumptions: the referee needs 15 to 18 executions per round, and had 8.
+
+Its workers were idle, because passed work needs no confirmation. They now run checks, which doubles the rate where they have their own cores or GPUs, and gains nothing on one shared GPU. The load test had not paced
+the workers at all, so it now does; otherwise the gain would have been unbounded and false.
+
+Virtual time, one seed each, lost rounds / longest lag. The first row had 315 keys, the others 258:
+
+| | `wrong-value.toml` | `false-passes.toml` |
+|---|---|---|
+| Before | 7.15 / 13.2 | 7.32 / 6.7 |
+| Workers | 4.20 / 5.6 | |
+| Also hints before the checks of rounds whose window is open | | 6.32 / 6.3 |
+| The same without the pause | 2.59 / 7.9 | |
+| Hints before all passed checks, without the pause | | 3.76 / 6.1 |
+
+Each such run takes four to eight minutes, so `benchmarks.incidents` was written: the production ledger, planner and referee queue with modelled machines, 300 keys, four or five seeds. Its faulty auditors also send false hints.
+
+| Hints | Pause once the oldest round is late by | Queue | Execution of 0.24 rounds | The same, false passes | Execution of 0.39 |
+|---|---|---|---|---|---|
+| Idle time only | Never | 4 | 6.85 / 12.3 | | |
+| First | Never | 4 | 5.10 / 11.6 | | 12.4 / 17.5 |
+| First | -1, as before | 4 | | | 9.0 / 12.4 |
+| First | Never | Unlimited | | | 9.4 / 23.1 |
+| First | -1 | 8 | 4.54 / 6.3 | | 8.2 / 14.1 |
+| Idle time only | 0.5 | 8 | 5.97 / 11.3 | 6.89 / 9.8 | |
+| Before checks whose window is open | 0.5 | 8 | 5.62 / 10.8 | 6.78 / 9.1 | |
+| **First** | **0.5** | **8** | **4.35 / 6.8** | **3.50 / 6.3** | **8.9 / 16.1** |
+
+A true hint needs its execution anyway, and the sooner it runs, the fewer rounds its key has in the queue. So hints are no longer limited to idle time. That exposed a fault: the ledger rejects the verdict on a false hint whose audit has ended,
+and the referee repeated that execution until the round was final. At the new priority it stopped the model for good. Such a hint now ends, and suspends its sender.
+
+Six load tests side by side on 32 cores were no use for choosing: five cores saturate with 600 hosts, and the variants ranked differently in each scenario.
+
+**What limits it.** A conviction takes two executions, and each key about four checks. With `slow-referees.toml` (12 executions per round length, six keys at once) that is 15 to 20 round lengths of work in ten rounds, and the last conviction
+of a burst comes two round lengths after its first. When all 30 keys start at once, a recomputed round waits for the convictions, the recomputation and a new window, so its lag is at least 11.
+Letting a party's signed result confirm a conviction would halve the first cost. It was not built, because P8 rests on the second process.
+
+## The passer of a presumed fake
+
+A presumed fake convicted its passer only if the referee became idle before the round was final, so colluders could shield a passer by overloading it. Holding the round would undo the presumption, and a drawn repeat would fail with a second partner.
+The state now keeps the header, its base and its passers for 256 more final rounds. That needs no storage, because aggregators keep abandoned deltas. The limit exists because such a delta can be lost, and the case would then never end.
