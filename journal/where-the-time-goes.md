@@ -149,3 +149,8 @@ No host ran out of memory. That also removed the fault behind the audit that hel
 - **The replicas cost the same with less than half of the entries,** so the guess that entries were their cost was wrong, or the wiped replica and
   the stolen cycles hide the gain. Heartbeats, polls and the aggregators' reports are next to count: an idle replica uses 0.13 cores on one machine.
 - **The scrubber still reads 37 GB per round.** Its rate is per process, so it grows with their number.
+
+## On 24 cores
+
+Both runs above had 48 cores, and neither was replayed. Do 24 cores with 4 GiB each carry fourteen rounds at goodput 0.98, with a destroyed server, a conviction and a late
+joiner, and does the export replay? The disks still need 24 machines, so each has one core. [A quarter of this](kernel-time-on-small-servers.md) ran first.
