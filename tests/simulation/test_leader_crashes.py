@@ -85,6 +85,8 @@ class CrashRun:
         self._operation = operation
         self._write_index = write_index
         self._write_indexes = itertools.count()
+        # The ledger's position at each write of the leader during the operation.
+        self.log_indexes = []
         for name in self.simulation.replica_names:
             self.simulation.disks[name].before_write = partial(self._observe_write, name)
         self.simulation.run_scenario(self._run_operation())
@@ -94,6 +96,7 @@ class CrashRun:
         is_running = operation.has_started(self.state) and not operation.has_ended(self.state)
         if not is_running or name != simulation.find_leader():
             return
+        self.log_indexes.append(self.state.log_index)
         if next(self._write_indexes) == self._write_index:
             self.has_crashed = True
             simulation.schedule_restart(name)
@@ -150,5 +153,8 @@ def test_leader_crash_at_every_write(operation_name, replica_count):
         assert counts["rollback_of_four_rounds"] == len(operation.conviction_conditions) - is_nested
         if not run.has_crashed:
             break
-    # An append and a sync for each round's acceptance, seal and commit, or for the finalization.
-    assert write_index >= (6 * HISTORY_BOUND if operation.conviction_conditions else 2)
+    assert write_index == len(run.log_indexes) >= 2
+    if operation.conviction_conditions:
+        # Each round has an acceptance, a seal and a commit. The first two can share one write.
+        assert run.log_indexes[-1] - run.log_indexes[0] >= 3 * HISTORY_BOUND
+        assert write_index >= 4 * HISTORY_BOUND
