@@ -19,7 +19,7 @@ from roundledger.server.aggregator.store.history_store import build_trailer
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.store.verified import matches_digest, verify_sum
+from roundledger.server.aggregator.store.verified import check_sum, matches_digest, verify_sum
 from roundledger.server.aggregator.stripe import StripeCommit, split_buffer
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.framing import compute_checksum
@@ -72,7 +72,7 @@ async def find_sum(
 async def write_sum(store: StripeStore, commit: StripeCommit, stripe_sum: StripeSum) -> FinalIndex:
     """Write the round's sum file and return its index, or raise `VerificationError`."""
     data = await asyncio.to_thread(encode_sum, stripe_sum)
-    verify_data = partial(asyncio.to_thread, verify_sum, store.stripe, commit, data)
+    verify_data = partial(asyncio.to_thread, check_sum, store.stripe, commit, data)
     return await _write_encoded_sum(store, commit, data, verify_data)
 
 
