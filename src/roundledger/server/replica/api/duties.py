@@ -179,6 +179,7 @@ class DutyService:
             head_commit=state.head_commit if is_head_new else None,
             busy_replica_name=self._liveness.view.busy_replica_name,
             host_count=len(state.active_hosts),
+            node_order_number=state.nodes.last_number,
             exclusions_digest=self._ledger.memoize(
                 "amendments", lambda: state.amendments.compute_named_digest()
             ),
