@@ -74,6 +74,7 @@ class AggregatorBackend(GatewayBackend):
         service, number = self.public_service, forwarded.number
         caller_address.set(forwarded.address)
         endpoints.verified_digest.set(forwarded.verified_digest)
+        endpoints.queue_delay_ms.set(forwarded.queue_delay_ms)
         try:
             upload = replace(forwarded.upload, payload=payload)
             reply = await service.dispatch(UPLOAD_STRIPE, upload)

@@ -18,8 +18,9 @@ from roundledger.protocol.signatures import PublicKey
 
 OUTCOME_WAIT_MS = 1_000
 
-# During an upload: its `ForwardedUpload.verified_digest`.
+# During an upload: these fields of its `ForwardedUpload`.
 verified_digest: ContextVar[Digest | None] = ContextVar("verified_digest", default=None)
+queue_delay_ms: ContextVar[int] = ContextVar("queue_delay_ms", default=0)
 
 
 class KeysRequest(Message, frozen=True):
@@ -40,6 +41,8 @@ class ForwardedUpload(Message, frozen=True):
     upload: StripeUpload
     # From `hash_verification`, if the gateway has verified the header's signature.
     verified_digest: Digest | None
+    # For how long it waited in the gateway, because the aggregator took no more.
+    queue_delay_ms: Unsigned = 0
 
 
 class UploadBatch(BulkMessage, frozen=True):

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload, UploadReply
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -42,6 +42,7 @@ class _QueuedUpload(NamedTuple):
     forwarded: endpoints.ForwardedUpload
     payload: memoryview
     outcome: _Outcome
+    arrival_ms: int
 
 
 class AggregatorGateway(Gateway):
@@ -103,7 +104,7 @@ class AggregatorGateway(Gateway):
             replace(upload, payload=memoryview(b"")),
             self._verify_header(upload.header),
         )
-        queued = _QueuedUpload(forwarded, upload.payload, outcome)
+        queued = _QueuedUpload(forwarded, upload.payload, outcome, get_monotonic_ms())
         self._queues.setdefault(address, deque()).append(queued)
         self._has_queued.set()
         if isinstance(result := await outcome, UploadReply):
@@ -123,8 +124,15 @@ class AggregatorGateway(Gateway):
             self._outcomes[item.forwarded.number] = item.outcome
             if queue:
                 self._queues[address] = queue
-        uploads, payloads, _ = zip(*items, strict=True)
-        return endpoints.UploadBatch(self._outbox_id, uploads, payloads)
+        now_ms = get_monotonic_ms()
+        return endpoints.UploadBatch(
+            self._outbox_id,
+            tuple(
+                replace(item.forwarded, queue_delay_ms=max(0, now_ms - item.arrival_ms))
+                for item in items
+            ),
+            tuple(item.payload for item in items),
+        )
 
     async def _send_batches(self) -> NoReturn:
         while True:
