@@ -50,8 +50,11 @@ The last row was measured before removals were made binding; the program's `stal
   quorum {0, 1} of a removal that never happened. It is the one-phase suspension again. Rule 5 keeps the smaller budget in force until the removal has happened.
 - **Clients hung** in most of the 17 failures among the first 40 simulator seeds. A call that retries forever kept the replica names of its start. It now also tries names that have been learned since, and a client whose replicas
   are all gone asks an aggregator for the owner's orders. The two fixes were made together.
+- **Hosts stalled for up to five minutes** in one of 200 further seeds. They asked for the replicas only after a failed request, and a paused replica fails none that a round does not cancel first. Duties now name the latest order about servers.
 - **A restored ledger ignored its witnesses,** whose certificates had the keys of later voters. It now accepts a certificate whose orders extend its own.
 - **A promotion beside a dead, unsuspended replica** changed the certificates' majority at once, while the log had to wait 30 s for the suspension. Such an order is now refused until then.
+
+The real core had no unsafe or stalled run in 800 seeds with two, three and five first voters. After these fixes, 120 new simulator seeds with the history checker passed.
 
 Two hazards came from reading the code:
 
