@@ -105,18 +105,25 @@ class RoundSums:
         """Keep a sum for each round after the snapshot from which a rollback would replay."""
         store, files = self._store, self._states.sums
         await files.delete_sums_before(self._states.get_final_snapshot_round() + 1)
-        if not self._states.has_head_state():
+        if not self._select_unstored_commit():
             return
+        await self._pacer.wait_for_distribution()
+        async with self._pacer.schedule_bulk_step():
+            if commit := self._select_unstored_commit():  # Later rounds may have been derived.
+                async with self._limit_memory(commit):
+                    digests = Counter(await store.list_update_digests(commit))
+                    await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
+
+    def _select_unstored_commit(self) -> StripeCommit | None:
+        """The sum in memory is first, and is released before any other is loaded."""
+        if not self._states.has_head_state():
+            return None
         commits = self._list_unstored_commits()
         if self.latest and self.latest[0] in commits:
-            commits = [self.latest[0]]
-        elif self.latest and not self._awaits_screens(self.latest[0].round_number):
+            return self.latest[0]
+        if self.latest and not self._awaits_screens(self.latest[0].round_number):
             self.latest = None
-        if commit := next(iter(commits), None):
-            await self._pacer.wait_for_distribution()
-            async with self._pacer.schedule_bulk_step(), self._limit_memory(commit):
-                digests = Counter(await store.list_update_digests(commit))
-                await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
+        return next(iter(commits), None)
 
     async def store_early(self, round_: Round, commit: StripeCommit, stripe_sum: StripeSum) -> None:
         """Store a new sum of the oldest round, whose commit can make it final at once.
