@@ -8,6 +8,7 @@ import asyncio
 import bisect
 import math
 import zlib
+from collections import deque
 from collections.abc import Hashable
 from typing import NamedTuple
 
@@ -34,6 +35,11 @@ RATE_MEMORY_BACKLOGS = 2
 # A host asks another member after this share of its expected wait here, so that none idles.
 EXPECTED_WAIT_FRACTION = 1 / 8
 MIN_WAIT_MS = 100
+# The event loop is full while this many new updates within this time have waited this long. A host
+# can lengthen the queue of its own address, but each key has one new update per stripe.
+MIN_DELAYED_UPLOAD_COUNT = 64
+DELAYED_UPLOAD_MEMORY_MS = 400
+MIN_QUEUE_DELAY_MS = 150
 # A turn within this share of the target delay shows no queue: requests coincide on idle links too.
 LONG_WAIT_FRACTION = 1 / 8
 MAX_REMEMBERED_TURN_COUNT = 16_384
@@ -78,6 +84,9 @@ class UploadAdmission:
         self._congestion_end_ms = self._last_turn_ms = self._delay_end_ms = -math.inf
         # The first and the latest wait of the present series.
         self._first_wait_ms = self._last_wait_ms = -math.inf
+        self._delayed_times_ms = deque(
+            [-math.inf] * MIN_DELAYED_UPLOAD_COUNT, MIN_DELAYED_UPLOAD_COUNT
+        )
         self._ranks: list[_Rank] = []
         self._waiters: dict[_Rank, asyncio.Future[bool]] = {}
         self._served_ranks: LruCache[_Rank, bool] = LruCache(MAX_REMEMBERED_TURN_COUNT)
@@ -122,7 +131,14 @@ class UploadAdmission:
     def is_delaying_uploads(self) -> bool:
         """Return whether a host waits for its first turn, or may still be using a late one."""
         is_waiting = bool(self._ranks) and not self._ranks[0].is_repeated
-        return is_waiting or get_monotonic_ms() < self._delay_end_ms
+        now_ms = get_monotonic_ms()
+        is_backlogged = now_ms < self._delayed_times_ms[0] + DELAYED_UPLOAD_MEMORY_MS
+        return is_waiting or is_backlogged or now_ms < self._delay_end_ms
+
+    def record_queue_delay(self, delay_ms: int) -> None:
+        """Note how long a new update waited for this process."""
+        if delay_ms >= MIN_QUEUE_DELAY_MS:
+            self._delayed_times_ms.append(get_monotonic_ms())
 
     def count_waiting_uploads(self) -> int:
         return len(self._ranks)

@@ -11,7 +11,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, QueuedError, RequestError, UnavailableError
-from roundledger.server.aggregator.gateway.endpoints import verified_digest
+from roundledger.server.aggregator.gateway.endpoints import queue_delay_ms, verified_digest
 from roundledger.server.aggregator.ingest.decisions import (
     Step,
     UploadProgress,
@@ -98,6 +98,8 @@ class UploadHandler:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:
                         await self._request_payload(upload)
+                    if tracked.has_effect:
+                        self._admission.record_queue_delay(queue_delay_ms.get())
                     progress.pending = await self._store_update(upload, update, check_digest)
                     progress.is_written = True
                 case Step.FETCH_FINAL_ROUND:
