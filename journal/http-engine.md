@@ -117,3 +117,19 @@ What aiohttp's client needed:
 Ours is a quarter cheaper for polls and for large uploads, which are the load of a real run. Its anonymous downloads cost more, because they take turns on the link.
 The experiment has none of the limits, priorities, read thresholds or hand-offs to gateways. Those are most of our lines, and on aiohttp they would need its private protocol class. The server stays.
 In two plaintext runs, ours answered the 600 simultaneous downloads with `queued`, which that benchmark does not retry.
+
+## Fourth look, after a shorter request path
+
+The same method under TLS, three runs each. The benchmark now retries `queued`.
+
+| Request | Ours | aiohttp |
+|---|---|---|
+| Connect and first POST | 783 to 917 | 817 to 850 |
+| POST 200 B | 72 to 77 | 111 to 118 |
+| POST 20 KB | 141 to 145 | 137 to 145 |
+| POST 100 KB | 228 to 237 | 247 to 268 |
+| GET 100 KB | 317 to 432 | 261 to 290 |
+| POST 20 MB | 26,700 to 30,200 | 39,700 to 54,500 |
+| GET 20 MB | 28,900 to 32,500 | 34,100 to 36,600 |
+
+With all its limits, ours is a third cheaper for polls and for real-size uploads. It stays.
