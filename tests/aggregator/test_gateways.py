@@ -107,6 +107,19 @@ async def test_upload_passes_the_queued_uploads_of_another_address():
     assert addresses.index("other") < 2 * MAX_BATCH_COUNT
 
 
+@pytest.mark.parametrize(("key_count", "is_slow"), [(256, True), (8, False)])
+@run_simulated
+async def test_queue_in_a_gateway_delays_the_seal_only_if_it_holds_many_new_updates(
+    key_count, is_slow
+):
+    cluster = await GatewayCluster(host_count=key_count).start()
+    uploads = [cluster.build_uploads(index % key_count)[0] for index in range(256)]
+    cluster.loopback.delay_ms, reports = (100, 100), []
+    cluster.network.observe_call = lambda *call: reports.append(call[3])
+    await asyncio.gather(*map(cluster.forward_upload, uploads))
+    assert any(getattr(item, "has_slow_writes", False) for item in reports) == is_slow
+
+
 @run_simulated
 async def test_equal_downloads_share_a_call():
     cluster = await GatewayCluster().start()
