@@ -121,6 +121,20 @@ async def test_queue_in_a_gateway_delays_the_seal_only_if_it_holds_many_new_upda
 
 
 @run_simulated
+async def test_gateway_learns_a_new_key_at_once_and_forgets_a_convicted_one():
+    cluster = await GatewayCluster().start()
+    cluster.replica.enroll(50)
+    await wait_until(lambda: 50 in cluster.nodes[0].state.participants, interval_ms=1)
+    assert cluster.gateway.find_key(50) is None
+    await cluster.gateway.refresh_keys()
+    assert cluster.gateway.find_key(50) == cluster.state.participants[50].public_key
+    await cluster.fill_round()
+    cluster.replica.convict_participant(0)
+    await wait_until(lambda: cluster.gateway.find_key(0) is None, 40_000, interval_ms=1_000)
+    assert cluster.gateway.find_key(1)
+
+
+@run_simulated
 async def test_equal_downloads_share_a_call():
     cluster = await GatewayCluster().start()
     digest = cluster.state.open_round.base.stripe_weights[0]

@@ -11,6 +11,7 @@ from roundledger.protocol.api.stripes import GET_DELTA, GET_WEIGHTS, ByteRange, 
 from roundledger.protocol.replies import QueuedError
 from roundledger.protocol.rpc import Priority, call_priority
 from tests.network.support import (
+    ACTIVE_KEYS,
     DIGEST,
     ECHO,
     GET_ITEM,
@@ -25,6 +26,7 @@ from tests.network.support import (
     start_peer,
     wait_until,
 )
+from tests.support.runs import derive_key
 
 OBJECT_READ = ObjectRead(0, 1, DIGEST, max_bytes=50_000)
 RATE = {"link_bytes_per_second": 10**9}
@@ -76,6 +78,22 @@ def test_priority_of_a_response(
 
     run_without_stalls(scenario())
     assert paced_priorities == expected
+
+
+def test_key_that_a_refresh_finds_gets_the_priority_of_rounds(paced_priorities, monkeypatch):
+    async def refresh_keys():
+        monkeypatch.setitem(ACTIVE_KEYS, 2, derive_key("participant", 2).public_key)
+
+    async def scenario():
+        options = {"credential": build_credential(2)}
+        async with start_http(
+            service=create_service(), transport_options=options, **RATE
+        ) as fixture:
+            fixture.server.refresh_keys = refresh_keys
+            await fixture.call(GET_DELTA, OBJECT_READ)
+
+    run_without_stalls(scenario())
+    assert paced_priorities == {Priority.ROUND}
 
 
 def test_verified_credential_admits_no_other_signature(paced_priorities):

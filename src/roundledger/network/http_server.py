@@ -109,6 +109,8 @@ class HttpServer:
         )
         # This many further replies end their connections, so that they move to other processes.
         self.surplus_connection_count = 0
+        # Awaited before a download with an unknown credential counts as anonymous.
+        self.refresh_keys: Callable[[], Awaitable[None]] | None = None
         self._encoder = ReplyEncoder()
         self._credentials = CredentialVerifier(run_id, find_key) if run_id else None
         self._router: Router[_HandlerFactory] = Router()
@@ -286,7 +288,11 @@ class HttpServer:
             read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
             return self._service.dispatch(endpoint, read)
 
-        if (index := self._find_sender_index(connection)) is None:
+        index = self._find_sender_index(connection)
+        if index is None and self.refresh_keys and _CREDENTIAL_HEADER_KEY in connection.headers:
+            await self.refresh_keys()
+            index = self._find_sender_index(connection)
+        if index is None:
             connection.priority = Priority.BULK
         elif connection.priority is not Priority.ROUND:
             connection.priority = Priority.JOINING

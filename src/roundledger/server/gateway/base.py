@@ -46,6 +46,10 @@ class Gateway(ABC):
     def find_key(self, participant_index: ParticipantIndex) -> PublicKey | None:
         """Return the key of a participant whose credential counts."""
 
+    async def refresh_keys(self) -> None:
+        """Let `find_key` know every participant that the node knows."""
+        return
+
     def collect_metrics(self) -> dict[str, float]:
         return {}
 

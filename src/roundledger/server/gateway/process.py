@@ -104,6 +104,7 @@ async def _serve_clients(setup: control.GatewaySetup) -> None:
         return Page(reply.body, reply.header_lines)
 
     server = HttpServer(gateway.service, setup.http_settings, run.run_id, gateway.find_key)
+    server.refresh_keys = gateway.refresh_keys
     server.add_page("/metrics", fetch_metrics)
     server.add_page(OPENAPI_PATH, build_openapi_page)
     node_urls = dict(setup.node_urls)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -44,11 +45,9 @@ class AggregatorBackend(GatewayBackend):
 
     async def _get_keys(self, request: endpoints.KeysRequest) -> endpoints.KeysReply:
         state = self._aggregator.state
-        version = len(state.participants), len(state.active_hosts), len(state.active_auditors)
-        if version == request.known_version:
-            return endpoints.KeysReply(version, None)
-        keys = ((i, find_active_key(state, i)) for i in (OWNER_INDEX, *state.participants))
-        return endpoints.KeysReply(version, tuple((index, key) for index, key in keys if key))
+        indexes = OWNER_INDEX, *islice(state.participants, request.known_count, None)
+        keys = tuple((i, key) for i in indexes if (key := find_active_key(state, i)))
+        return endpoints.KeysReply(len(state.participants), keys)
 
     def _get_outbox(self, outbox_id: int) -> _Outbox:
         return self._outboxes.get(outbox_id) or self._outboxes.put(outbox_id, _Outbox())

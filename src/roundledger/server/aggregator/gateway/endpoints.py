@@ -24,13 +24,14 @@ queue_delay_ms: ContextVar[int] = ContextVar("queue_delay_ms", default=0)
 
 
 class KeysRequest(Message, frozen=True):
-    known_version: tuple[int, ...]
+    # This many participants are skipped, in the order of their enrollment.
+    known_count: Unsigned
 
 
 class KeysReply(CheckedMessage, frozen=True):
-    version: tuple[int, ...]
-    # Those whose credentials count. None if the version is the known one.
-    keys: tuple[tuple[ParticipantIndex, PublicKey], ...] | None
+    participant_count: Unsigned
+    # Those whose credentials count.
+    keys: tuple[tuple[ParticipantIndex, PublicKey], ...]
 
 
 class ForwardedUpload(Message, frozen=True):

@@ -25,9 +25,12 @@ from roundledger.protocol.rpc import Endpoint, Transport, caller_address
 from roundledger.protocol.signatures import PublicKey, hash_verification, verify_signature
 from roundledger.server.aggregator.gateway import endpoints
 from roundledger.server.gateway.base import Gateway
+from roundledger.server.shared_calls import SharedCalls
 
 # The aggregator verifies the signatures of newer keys itself.
 KEY_INTERVAL_MS = 1_000
+# After this many intervals, all keys are replaced, which drops the convicted and revoked ones.
+FULL_KEY_PERIOD = 30
 # A call costs the aggregator about as much as an upload, so calls wait for more.
 KEYS_PER_CALL_INTERVAL_MS = 300
 MAX_CALL_INTERVAL_MS = 20
@@ -58,6 +61,10 @@ class AggregatorGateway(Gateway):
         self._run_id = run.run_id
         self._random = random
         self._keys: dict[ParticipantIndex, PublicKey] = {}
+        self._known_count = 0
+        self._key_refreshes: SharedCalls[None, None] = SharedCalls(
+            lambda _: self._fetch_keys(self._known_count)
+        )
         self._numbers = count()
         self._outbox_id = random.randrange(MAX_INTEGER)
         # By client address, which take turns.
@@ -73,19 +80,26 @@ class AggregatorGateway(Gateway):
     def find_key(self, participant_index: ParticipantIndex) -> PublicKey | None:
         return self._keys.get(participant_index)
 
+    async def refresh_keys(self) -> None:
+        await self._key_refreshes.join_call(None)
+
     async def _serve_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         if endpoint is UPLOAD_STRIPE:
             return await self._forward_upload(request)
         return await self._relay.relay_request(endpoint, request)
 
-    async def _follow_keys(self) -> NoReturn:
-        version: tuple[int, ...] = ()
-        while True:
+    async def _follow_keys(self) -> None:
+        for refresh_number in count():
             with suppress(RequestError):
-                reply = await self.call_node(endpoints.GET_KEYS, endpoints.KeysRequest(version))
-                if reply.keys is not None:
-                    version, self._keys = reply.version, dict(reply.keys)
+                await self._fetch_keys(self._known_count if refresh_number % FULL_KEY_PERIOD else 0)
             await asyncio.sleep(KEY_INTERVAL_MS / 1000)
+
+    async def _fetch_keys(self, known_count: int) -> None:
+        reply = await self.call_node(endpoints.GET_KEYS, endpoints.KeysRequest(known_count))
+        if not known_count:
+            self._keys.clear()
+        self._keys.update(reply.keys)
+        self._known_count = reply.participant_count
 
     def _verify_header(self, header: SignedHeader) -> Digest | None:
         """A failure decides nothing, because this copy of the key may be wrong."""
