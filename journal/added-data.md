@@ -27,3 +27,9 @@
 Adding 60 MB of text took 7 s on shared cores. `watch` re-executed its samples, and `replay --reexecute` all 55 rounds.
 
 **Tests.** `tests/{referee,owner,integration/llama}/test_added_data.py`, `tests/training/test_mixing.py`, and the simulator's features `owner_orders`, `restores` and `incident`.
+
+## A restore dropped an exclusion of added data
+
+**Found by** a model that had not written the code. A backup from before `data add`, with a checkpoint from after a `data exclude` of that dataset, restored without a word.
+The repeated `data add` then trained on the excluded document. The checkpoint names only chunks of a dataset that no source has, so nothing can recognize the document. `restore` now treats that like any
+exclusion whose chunks it cannot find: it refuses, or with `--skip-exclusions` starts paused. An `owner/` with the document's hashes makes `data add` refuse it instead.

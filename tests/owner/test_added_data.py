@@ -48,6 +48,7 @@ def mixed(tmp_path_factory):
     create_run(path := root / "run", settings)
     with start_cluster(path), start_volunteer(path, "host"):
         plain_round = pause_after_round(path, 1)
+        run_json("backup", path, root / "early-backup")
         run_json("data", "add", path, "--data", root / "added", "--weight", 0.75)
         run_json("resume", path)
         mixed_round = pause_after_round(path, plain_round + 3)
@@ -62,6 +63,7 @@ def mixed(tmp_path_factory):
         wait_for_status(path, lambda _: not has_text(path / "nodes", DOCUMENT))
         run_json("export", root / "export", "--url", url, *key)
         run_json("backup", path, root / "backup")
+        run_json("fetch", url, *key, "--output", root / "checkpoint")
     return SimpleNamespace(root=root, listed=listed, rounds=range(plain_round + 1, mixed_round + 1))
 
 
@@ -132,6 +134,18 @@ def test_a_takedown_of_added_data_that_the_ledger_lost_can_be_repeated(mixed, tm
     with start_cluster(path):
         wait_for_status(path, lambda status: "data exclude --bytes 1:4096-8191" in str(status))
         assert take_down_document() == expected
+
+
+def test_restore_does_not_drop_an_exclusion_of_a_lost_dataset(mixed, tmp_path):
+    backup_path = shutil.copytree(mixed.root / "early-backup", tmp_path / "backup")
+    command = "restore", backup_path, (path := tmp_path / "new"), "--from"
+    assert "added datasets [1]" in run_failing(*command, mixed.root / "checkpoint")
+    # Its owner/ has the hashes of the document, but it has no later ledger.
+    shutil.copytree(mixed.root / "backup" / "owner", backup_path / "owner", dirs_exist_ok=True)
+    run_json(*command, mixed.root / "checkpoint")
+    with start_cluster(path):
+        addition = "data", "add", path, "--data", mixed.root / "added", "--weight", 0.5
+        assert "has excluded" in run_failing(*addition)
 
 
 def check_successor(path):

@@ -62,7 +62,7 @@ from roundledger.protocol.orders import ExcludeData, HandOver, Order
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
-from roundledger.protocol.takedowns import merge_ranges
+from roundledger.protocol.takedowns import merge_exclusions, merge_ranges
 from roundledger.storage.local_files import write_file
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
@@ -239,7 +239,7 @@ class Predecessor:
                 for dataset in successor.datasets:
                     check = partial(excluded.check_dataset, dataset)
                     await check_unless_shared(check, *source, saved)
-                if not has_document_records(owner_path, excluded.exclusions):
+                if not has_document_records(owner_path, merge_exclusions(excluded.exclusions)):
                     self.report_progress(
                         "Not checked: excluded documents outside a whole excluded chunk, because "
                         f"{owner_path} lacks their hashes. Repeat `data exclude` for them."

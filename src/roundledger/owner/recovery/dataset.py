@@ -10,7 +10,11 @@ from pathlib import Path
 from roundledger.ledger.state import LedgerState
 from roundledger.owner.carried_data import carry_datasets
 from roundledger.owner.recovery.sources import Source
-from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
+from roundledger.owner.takedown.documents import (
+    has_document_records,
+    iterate_document_fingerprints,
+    read_signed_ranges,
+)
 from roundledger.owner.takedown.fingerprints import (
     Fingerprint,
     build_fingerprints,
@@ -139,3 +143,24 @@ def _collect_fingerprints(
             *iterate_document_fingerprints(path, ranges, chunks),
         )
     return list(dict.fromkeys(fingerprints))
+
+
+def list_unmatched_datasets(state: LedgerState, sources: Sequence[Source]) -> list[int]:
+    """Return the added datasets with excluded chunks of which no source has the bytes or hashes."""
+    added_count = len(list_added_specs(state.training_amendments))
+    first_index = max(
+        (added_count + 1) * DATASET_STRIDE_CHUNKS, count_chunks(state.manifest.recipe.dataset)
+    )
+    owner_paths = [source.owner_path for source in sources if source.owner_path]
+    ranges = (
+        *(item for source in sources for order in source.exclusions for item in order.ranges),
+        *(item for path in owner_paths for item in read_signed_ranges(path)),
+    )
+    return sorted(
+        {
+            item.start // DATASET_STRIDE_CHUNKS
+            for item in ranges
+            if item.start >= first_index
+            and not any(has_document_records(path, [item]) for path in owner_paths)
+        }
+    )

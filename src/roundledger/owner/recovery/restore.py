@@ -21,7 +21,11 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.handover import PORT_OFFSET, build_successor_settings
 from roundledger.owner.inheritance import InheritedParticipant, select_participants
 from roundledger.owner.parent import ParentRun
-from roundledger.owner.recovery.dataset import RecoveredDataset, recover_dataset
+from roundledger.owner.recovery.dataset import (
+    RecoveredDataset,
+    list_unmatched_datasets,
+    recover_dataset,
+)
 from roundledger.owner.recovery.history import RecoveredHistory
 from roundledger.owner.recovery.sources import Source
 from roundledger.owner.recovery.start import load_start
@@ -193,7 +197,15 @@ class Restoration:
                 f"again with `data exclude {self.owner.directory.path} --output FILE` and pass "
                 "--skip-exclusions"
             )
-        return lost_count > 0
+        dataset_indexes = list_unmatched_datasets(self.history.state, self.sources)
+        if dataset_indexes and not self.skips_exclusions:
+            raise ConfigurationError(
+                f"the run excluded documents of its added datasets {dataset_indexes}, which no "
+                "source holds, so `data add` could not recognize them. Pass a newer backup or the "
+                "run directory with --from, or delete those documents from your files and pass "
+                "--skip-exclusions"
+            )
+        return lost_count > 0 or bool(dataset_indexes)
 
     def _list_actions(
         self, recipe: RecipeV2, dataset: RecoveredDataset, has_unknown_exclusions: bool

@@ -22,9 +22,7 @@ from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.takedowns import (
     ChunkRange,
-    Exclusion,
     list_range_indexes,
-    merge_exclusions,
     merge_ranges,
 )
 from roundledger.storage.disk import FileDisk
@@ -120,11 +118,11 @@ def discard_record(path: Path, listed_ranges: Sequence[ChunkRange]) -> None:
     FileDisk(path.parent).delete_file(path.name)
 
 
-def has_document_records(directory: Path, exclusions: Sequence[Exclusion]) -> bool:
+def has_document_records(directory: Path, excluded_ranges: Sequence[ChunkRange]) -> bool:
     """An `owner/` of release 0.2.0, or from a backup, lacks some."""
     records = _read_records(directory).values()
     ranges = merge_ranges(item for record in records for item in record.ranges)
-    return merge_ranges((*ranges, *merge_exclusions(exclusions))) == ranges
+    return merge_ranges((*ranges, *excluded_ranges)) == ranges
 
 
 def iterate_document_fingerprints(
