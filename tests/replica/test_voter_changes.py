@@ -15,7 +15,7 @@ from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentReques
 from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Order, Pause
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.node_table import write_node_set
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES
@@ -108,6 +108,15 @@ async def test_replica_that_was_down_finds_a_leader_that_it_has_never_known(clus
     cluster.kill_process("replica-3")
     certificate = await cluster.finalize_round()
     assert [item.replica_index for item in certificate.cosignatures] == [0, 4]
+
+
+@simulate
+async def test_participant_learns_of_a_new_voter_without_a_failed_request(cluster):
+    await cluster.issue_action(Pause())
+    await asyncio.sleep(20)  # The failed requests of the start have had their effect by then.
+    await cluster.add_voter("replica-3")
+    await asyncio.sleep(15)
+    assert "replica-3" in cluster.participants[0].resources.replica_names
 
 
 @simulate
