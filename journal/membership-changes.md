@@ -51,6 +51,7 @@ The last row was measured before removals were made binding; the program's `stal
 - **Clients hung** in most of the 17 failures among the first 40 simulator seeds. A call that retries forever kept the replica names of its start. It now also tries names that have been learned since, and a client whose replicas
   are all gone asks an aggregator for the owner's orders. The two fixes were made together.
 - **Hosts stalled for up to five minutes** in one of 200 further seeds. They asked for the replicas only after a failed request, and a paused replica fails none that a round does not cancel first. Duties now name the latest order about servers.
+- **A watcher never learned the new replicas,** which the independent check found on real processes. The simulator's witness had been handed the present names. It now reconnects at each order about servers, and asks the aggregators if its replicas are gone.
 - **A restored ledger ignored its witnesses,** whose certificates had the keys of later voters. It now accepts a certificate whose orders extend its own.
 - **A promotion beside a dead, unsuspended replica** changed the certificates' majority at once, while the log had to wait 30 s for the suspension. Such an order is now refused until then.
 

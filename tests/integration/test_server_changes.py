@@ -13,6 +13,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH
 from roundledger.protocol.replies import UnavailableError
+from roundledger.verify.watch.supervisor import LOCATION_NAME
 from tests.support.commands import (
     TIMEOUT_SECONDS,
     create_small_run,
@@ -32,6 +33,13 @@ def wait_for_next_final_round(path):
         time.sleep(0.2)
     head_round = wait_for_status(path, lambda status: status["is_serving"])["head_round"]
     return wait_for_status(path, lambda status: status["final_round"] > head_round)
+
+
+def wait_until_saved(watch_directory, url):
+    path, deadline = watch_directory / LOCATION_NAME, time.monotonic() + TIMEOUT_SECONDS
+    while not (path.exists() and url.encode() in path.read_bytes()):
+        assert time.monotonic() < deadline, f"the watcher has not saved {url}"
+        time.sleep(0.1)
 
 
 def test_run_outlasts_all_of_its_first_replicas(tmp_path):
@@ -56,6 +64,10 @@ def test_run_outlasts_all_of_its_first_replicas(tmp_path):
         stack.enter_context(start_volunteer(path, "host"))
         wait_for_next_final_round(path)
         run_json("fetch", first_url, *key_options, "--output", tmp_path / "old")
+        watch = "watch", first_url, *key_options, "--samples", 0, "--state-directory"
+        checked_round = run_json(*watch, tmp_path / "stopped", "--once")["checked_round"]
+        stack.enter_context(start_command(tmp_path / "watch.log", *watch, tmp_path / "running"))
+        wait_until_saved(tmp_path / "running", first_url)
         assert "add another first" in run_failing("servers", "remove", path, "replica-0")
         assert "holds stripes" in run_failing("servers", "remove", path, "aggregator-0")
 
@@ -66,11 +78,14 @@ def test_run_outlasts_all_of_its_first_replicas(tmp_path):
             shutil.copytree(path / "nodes" / name, servers / name)
             start_node(name)
             assert name in run_json("servers", "promote", path, name)["voters"]
+        wait_until_saved(tmp_path / "running", directory.read_urls().urls["replica-2"])
         for _ in range(2):
             report = run_json("servers", "remove", path, " Replica-0")
             assert report["voters"] == ["replica-1", "replica-2"]
         status = wait_for_next_final_round(path)  # The volunteer has followed.
         assert "replica-0" not in [node["node_name"] for node in status["nodes"]]
+
+        assert run_json(*watch, tmp_path / "stopped", "--once")["checked_round"] > checked_round
 
         # After a power cut, a wiped referee finds replicas that its node.toml does not name.
         for name in (names := list(directory.read_urls().urls)):

@@ -1,22 +1,27 @@
 """Connects to a run over HTTP and verifies its manifest."""
 
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
+from itertools import chain
 from random import Random
 
 from roundledger.client.nodes import apply_node_orders
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.concurrency import run_concurrently
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import CertificateId, ServerTrust
-from roundledger.protocol.api.common import Read
+from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
+from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.reads import GET_RUN
+from roundledger.protocol.api.servers import GET_NODE_ORDERS
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.nodes import AddNode, RemoveNode
+from roundledger.protocol.orders import Action
 from roundledger.protocol.replies import NotFoundError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import PublicKey, parse_public_key
+from roundledger.protocol.signatures import PublicKey, parse_public_key, verify_signature
 from roundledger.protocol.versions import (
     PROTOCOL_VERSION,
     FormatVersionError,
@@ -26,6 +31,7 @@ from roundledger.protocol.versions import (
 
 UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
+NODE_ORDERS_TIMEOUT_MS = 5_000
 
 
 class Connection(Reader):
@@ -104,6 +110,32 @@ async def connect_run(
         names_by_url = {transport.node_urls.get(name): name for name in names}
         session.replica_names = list(names_by_url.values())
         yield Connection(session, transport, run, node_urls, transport.node_urls[source_name])
+
+
+async def find_added_replicas(
+    node_urls: Iterable[str], trust: ServerTrust, run_id: Digest
+) -> list[str]:
+    """Return the URLs of the replicas that the owner has added and not removed, the newest first.
+
+    It is for a client whose known replicas are gone. `node_urls` are of any nodes, such as the
+    aggregators. Those that fail are skipped.
+    """
+
+    async def fetch_actions(url: str) -> list[Action]:
+        with suppress(RoundledgerError):
+            async with HttpTransport({url: url}, trust, run_id=run_id) as transport:
+                reply = await transport.call(
+                    url, GET_NODE_ORDERS, Empty(), timeout_ms=NODE_ORDERS_TIMEOUT_MS
+                )
+            return [verify_signature(run_id, item, trust.owner_key).action for item in reply.orders]
+        return []
+
+    actions = list(chain(*await run_concurrently(map(fetch_actions, node_urls))))
+    removed_ids = {item.node for item in actions if isinstance(item, RemoveNode)}
+    added = {item.node for item in actions if isinstance(item, AddNode)}
+    replicas = (node for node in added if node.replica_key and node.id not in removed_ids)
+    urls = {node.id.name: node.url for node in sorted(replicas, key=lambda node: -node.id.index)}
+    return list(select_valid_urls(urls).values())
 
 
 def _raise_version_error(error: BaseException | None) -> None:

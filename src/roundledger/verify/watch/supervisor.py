@@ -11,10 +11,11 @@ from pathlib import Path
 from random import SystemRandom
 from typing import cast
 
-from roundledger.client.connection import Connection, connect_run
+from roundledger.client.connection import Connection, connect_run, find_added_replicas
 from roundledger.client.context import RunResources
 from roundledger.client.memory_budget import plan_memory
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.network.tls import ServerTrust
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord, Record
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
@@ -57,7 +58,13 @@ class _KeyFile(Record, frozen=True):
     seed: KeySeed
 
 
+class _ServersChangedError(Exception):
+    """The connection names replicas that the ledger has replaced."""
+
+
 class _Location(NamedRecord, frozen=True, kw_only=True):
+    # They know the replicas that the owner adds.
+    aggregator_urls: tuple[str, ...] = ()
     owner_key: PublicKey
     # Those that were followed, in order. The last one is the current run.
     run_ids: tuple[Digest, ...]
@@ -100,7 +107,10 @@ class Supervisor:
         self.finding: RoundledgerError | None = None
         self._is_current = False
         self._reported_round = 0
+        # That of the ledger's latest order about servers, when the connection was made.
+        self._node_order_number = 0
         self._url = url
+        self._added_urls: list[str] = []
         self._directory = directory
         self._settings = settings
         self._location = _Location(owner_key=owner_key, run_ids=(), urls=())
@@ -138,9 +148,11 @@ class Supervisor:
                 if await self._follow_run(start):
                     return
                 continue
+            except _ServersChangedError:
+                continue
             except UnavailableError as error:
                 self._is_current, failure = False, error
-            if await self._find_successor(self._list_urls()):
+            if await self._find_successor(self._list_urls()) or await self._find_new_replicas():
                 continue
             if self._settings.is_once:
                 raise failure
@@ -150,7 +162,17 @@ class Supervisor:
             await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
     def _list_urls(self) -> list[str]:
-        return list(dict.fromkeys((*self._location.urls, self._url)))
+        return list(dict.fromkeys((*self._location.urls, *self._added_urls, self._url)))
+
+    async def _find_new_replicas(self) -> bool:
+        """The owner may have replaced every known one while this watcher was stopped or cut off."""
+        location = self._location
+        if not location.aggregator_urls:
+            return False
+        trust = ServerTrust(location.owner_key, system_roots=True)
+        urls = await find_added_replicas(location.aggregator_urls, trust, location.run_ids[-1])
+        self._added_urls, has_new_url = urls, not set(urls) <= set(self._list_urls())
+        return has_new_url
 
     async def _connect_run(self, stack: AsyncExitStack) -> Connection:
         run_id = self._location.run_ids[-1] if self._location.run_ids else None
@@ -216,6 +238,9 @@ class Supervisor:
             logger.info("checked up to the final round %d", watcher.checked_round)
         elif not (is_current or watcher.checked_round):
             logger.info("applied the ledger up to the final round %d", watcher.state.final_round)
+        if is_current and (number := watcher.state.nodes.last_number) != self._node_order_number:
+            self._node_order_number = number
+            raise _ServersChangedError
         if watcher.notice and watcher.notice.handover:
             return is_current and watcher.state.is_run_complete
         is_sampling = watcher.sampler and not watcher.sampler.is_idle
@@ -256,6 +281,9 @@ class Supervisor:
         names = NodeRole.REPLICA.select_names(published)
         urls = connection.reached_url, *(published[name] for name in names)
         location = _Location(
+            aggregator_urls=tuple(
+                map(published.__getitem__, NodeRole.AGGREGATOR.select_names(published))
+            ),
             owner_key=self._location.owner_key,
             run_ids=tuple(dict.fromkeys((*self._location.run_ids, run.run_id))),
             urls=tuple(sorted(set(urls))),
