@@ -139,7 +139,8 @@ def test_a_takedown_of_added_data_that_the_ledger_lost_can_be_repeated(mixed, tm
 def test_restore_does_not_drop_an_exclusion_of_a_lost_dataset(mixed, tmp_path):
     backup_path = shutil.copytree(mixed.root / "early-backup", tmp_path / "backup")
     command = "restore", backup_path, (path := tmp_path / "new"), "--from"
-    assert "added datasets [1]" in run_failing(*command, mixed.root / "checkpoint")
+    refusal = run_command(*command, mixed.root / "checkpoint")
+    assert refusal.returncode == 1 and "added datasets [1]" in refusal.stderr
     # Its owner/ has the hashes of the document, but it has no later ledger.
     shutil.copytree(mixed.root / "backup" / "owner", backup_path / "owner", dirs_exist_ok=True)
     run_json(*command, mixed.root / "checkpoint")
