@@ -198,6 +198,22 @@ class PeerGroup:
     ) -> bytes:
         """Return unverified bytes."""
         parts: list[memoryview] = []
+
+        async def append_part(data: memoryview) -> None:
+            parts.append(data)
+
+        await self.stream_ranges(endpoint, round_number, digest, name, append_part)
+        return await asyncio.to_thread(b"".join, parts)
+
+    async def stream_ranges(
+        self,
+        endpoint: Endpoint[ObjectRead, ByteRange],
+        round_number: int,
+        digest: Digest,
+        name: str,
+        consume: Callable[[memoryview], Awaitable[None]],
+    ) -> None:
+        """Pass unverified bytes to `consume`, at most `MAX_TRANSFER_BYTES` at a time."""
         offset, total_bytes, failure_count = 0, 1, 0
         while offset < total_bytes:
             request = ObjectRead(
@@ -211,9 +227,8 @@ class PeerGroup:
                 reply = await self.call(name, endpoint, request)
             except UnavailableError:
                 failure_count += 1
-                if not parts or failure_count > MAX_RANGE_RETRIES:
+                if not offset or failure_count > MAX_RANGE_RETRIES:
                     raise
                 continue
-            parts.append(reply.data)
+            await consume(reply.data)
             offset, total_bytes = offset + MAX_TRANSFER_BYTES, reply.total_bytes
-        return await asyncio.to_thread(b"".join, parts)
