@@ -32,6 +32,7 @@ class BulkPacer:
         self._urgent_end_ms = -math.inf
         # The event loop needs no core of its own, because it is idle between a seal and its commit.
         self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
+        self.state_transfer_lock = asyncio.Lock()
         self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
 
