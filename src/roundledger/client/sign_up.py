@@ -4,8 +4,10 @@ import asyncio
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable
+from functools import cache, partial
 from pathlib import Path
 
+from roundledger.client.applicant_urls import ApplicantUrls
 from roundledger.client.applications import fetch_approved_invite, send_application
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, Connection, connect_run
 from roundledger.client.examination import describe_work, examine_machine
@@ -72,6 +74,9 @@ class Applicant:
         self.invite = token.build_invite(self._key.public_key)
         # Those of the link's run and its successors. The first is tried next.
         self._locations = deque([HandOver(token.replica_urls, token.system_roots)])
+        self._get_urls = cache(
+            partial(ApplicantUrls, path_prefix=self.directory / name, run_id=token.run_id)
+        )
 
     @property
     def _location(self) -> HandOver:
@@ -104,15 +109,17 @@ class Applicant:
         """
         machine, is_queued, has_connected = None, False, False
         while not (invitation := await asyncio.to_thread(self.load_invitation)):
+            urls = self._get_urls(self._location)
             try:
                 async with connect_run(
-                    self._location.replica_urls,
+                    urls.list_replica_urls(),
                     self.token.owner_key,
                     system_roots=self._location.system_roots,
                     retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS,
                     on_retry=on_retry,
                 ) as connection:
                     has_connected = True
+                    await urls.record_connection(connection)
                     if await self._follow_handover(connection) or await self._claim_invite(
                         connection
                     ):
@@ -123,6 +130,8 @@ class Applicant:
                     is_queued = True
                     await on_queued()
             except UnavailableError as error:
+                if await urls.find_new_replicas(self.token.owner_key):
+                    continue
                 if not has_connected:
                     raise
                 on_retry(error)
@@ -178,7 +187,8 @@ class Applicant:
         return 0
 
     async def _save_approval(self, connection: Connection, invite: Signed[Invite]) -> None:
-        urls, system_roots = self._location.replica_urls, self._location.system_roots
+        urls = self._get_urls(self._location).list_replica_urls()
+        system_roots = self._location.system_roots
         invitation = Invitation(
             urls, connection.run.run_id, self.token.owner_key, invite, self._seed, system_roots
         )
