@@ -34,7 +34,7 @@ def test_running_and_stopped_applicants_outlast_the_replicas_of_their_link(tmp_p
             start_node(name)
             run_json("servers", "promote", path, name)
         run_json("servers", "remove", path, "replica-0")
-        stack.enter_context(start_join(tmp_path, "stopped", link))
+        stack.enter_context(start_join(tmp_path, "stopped", link, "--name", "Stopped"))
         assert wait_for_queue(path, 2).keys() == {"Running", "Stopped"}
         run_json("sign-up", "approve", path, "--all")
         wait_for_status(path, lambda status: status["host_count"] == 2 and status["head_round"])
