@@ -1,5 +1,6 @@
 """Adds and removes replicas and aggregators, and records that in the run directory."""
 
+import secrets
 from collections.abc import Callable, Sequence
 from functools import partial, reduce
 
@@ -37,7 +38,8 @@ async def synchronize_nodes(session: Session, directory: RunDirectory) -> NodeSe
     for disk in map(FileDisk, [directory.path, *directory.nodes_path.glob("*/")]):
         stored = read_node_set(disk, run)
         if (merged := merge_node_orders(run, stored, nodes.orders)) is not stored:
-            write_node_set(disk, run, merged)
+            # A node of a local cluster writes this file too.
+            write_node_set(disk, run, merged, writer_name=secrets.token_hex(8))
     if isinstance(transport := session.transport, HttpTransport):
         urls = {name: node.url for name, node in nodes.added.items()}
         transport.add_node_urls({name: urls[name] for name in urls.keys() - transport.node_urls})

@@ -52,8 +52,11 @@ def read_node_set(disk: Disk | None, run: Run) -> NodeSet:
     return nodes
 
 
-def write_node_set(disk: Disk, run: Run, nodes: NodeSet) -> None:
-    write_snapshot(disk, _format_file_name(run), encode(_OrdersFile(1, nodes.orders)))
+def write_node_set(disk: Disk, run: Run, nodes: NodeSet, writer_name: str = "node") -> None:
+    """Processes that may write at the same time must differ in `writer_name`."""
+    name = _format_file_name(run)
+    write_snapshot(disk, f"{name}.{writer_name}", encode(_OrdersFile(1, nodes.orders)))
+    disk.rename_file(f"{name}.{writer_name}", name)
 
 
 def _format_file_name(run: Run) -> str:
