@@ -71,8 +71,12 @@ def frame_record(
         raise StorageError(f"a record of {payload_bytes} bytes exceeds {MAX_PAYLOAD_BYTES}")
     if checksum is None:
         checksum = bytes(CHECKSUM_BYTES) if payload is None else compute_checksum(parts)
+    return [frame_header(payload_bytes, offset, follows_sync, checksum), *parts]
+
+
+def frame_header(payload_bytes: int, offset: int, follows_sync: bool, checksum: bytes) -> bytes:
     fields = _FIELDS.pack(FORMAT_VERSION * 2 + follows_sync, payload_bytes, checksum)
-    return [_HEADER.pack(fields, zlib.crc32(fields, offset)), *parts]
+    return _HEADER.pack(fields, zlib.crc32(fields, offset))
 
 
 def parse_header(data: bytes, start: int, offset: int) -> Header | None:

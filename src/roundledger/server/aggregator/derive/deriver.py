@@ -125,6 +125,9 @@ class Deriver:
 
     async def reconcile(self) -> None:
         """Take one step. A step that makes progress notifies the store, which causes the next."""
+        state = self._ledger.state
+        if not self._unconfirmed and (state.sealed_rounds or not self._states.has_head_state()):
+            await self._states.prepare_step()
         await self._confirm_results()
         state, newest = self._ledger.state, self._get_newest_commit()
         self._sums.release_running_sums(min(self.get_derived_round(), state.head_round))

@@ -5,6 +5,7 @@ from contextlib import nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ObjectRead
+from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
@@ -16,7 +17,7 @@ from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.training.aggregation import StripeState, create_owned_state
+from roundledger.training.aggregation import StripeState
 
 # Each missing round costs several round trips, however small it is.
 MAX_MISSING_ROUNDS = 64
@@ -88,6 +89,12 @@ class StateTransfer:
         return False
 
     async def copy_head_state(self) -> HeldState:
+        """One large stripe copies at a time, because a sender's step must copy a pinned state."""
+        is_large = self._store.stripe.holds_one_state and self._peers.is_member
+        async with self._pacer.state_transfer_lock if is_large else nullcontext():
+            return await self._copy_head_state()
+
+    async def _copy_head_state(self) -> HeldState:
         store, peers = self._store, self._peers
         max_wait_ms = MAX_COMMIT_WAIT_ROUND_FRACTION * store.ledger.state.policy.round_ms
         # A copy would slow the members that derive the sealed rounds, and be out of date at once.
@@ -139,13 +146,26 @@ class StateTransfer:
         return await peers.try_members(peers.rotate_peers(store.stripe.index + 1), copy_state)
 
     async def _download_state(self, name: str, commit: StripeCommit) -> StripeState:
-        parts = [
-            await self._peers.download_object(commit.round_number, digest, name)
-            for digest in commit.state_digests
-        ]
-        return await asyncio.to_thread(
-            create_owned_state, lambda: StripeState.from_buffers(parts.pop(0), parts.pop())
-        )
+        """Fill the state's own arrays, so that no part of it is in memory twice."""
+        draft = await asyncio.to_thread(self._states.allocate_draft)
+        for digest, target in zip(commit.state_digests, draft.to_buffers(), strict=True):
+            await self._download_part(name, commit.round_number, digest, target)
+        return draft.to_state(commit.state_digests)
+
+    async def _download_part(
+        self, name: str, round_number: int, digest: Digest, target: memoryview
+    ) -> None:
+        unfilled = target
+
+        async def copy_range(data: memoryview) -> None:
+            nonlocal unfilled
+            if len(data) > len(unfilled):
+                raise UnavailableError(f"digest={digest.hex()} has over {len(target)} bytes")
+            unfilled[: len(data)], unfilled = data, unfilled[len(data) :]
+
+        await self._peers.stream_ranges(FETCH_OBJECT, round_number, digest, name, copy_range)
+        if await asyncio.to_thread(hash_object, target) != digest:
+            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
 
     async def _estimate_missing_bytes(self, round_number: int) -> int:
         store, state = self._store, self._store.ledger.state

@@ -21,7 +21,7 @@ from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.storage.disk import DamagedRecordError
+from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX
 from roundledger.training.aggregation import (
     InitialStripeSource,
@@ -36,6 +36,8 @@ from roundledger.training.memory import allocate_array
 SNAPSHOT_INTERVAL_ROUNDS = 32
 SNAPSHOT_REPLAY_RATIO = 2
 MAX_UNSCRUBBED_ROUNDS = 2
+# A step waits this long for a snapshot that reads its state, and then works on a copy.
+SNAPSHOT_WAIT_ROUND_FRACTION = 1 / 20
 _SNAPSHOT_NAME = re.compile(r"([0-9]+)-([0-9]+)\.state")
 
 
@@ -134,6 +136,26 @@ class StateStore:
             self._cached = [*older, newest][-stripe.count_cacheable(stripe.state_bytes) :]
             self._abandoned, self._added_ms = None, get_monotonic_ms()
         self._store.changes.notify()
+
+    def allocate_draft(self) -> StateDraft:
+        stripe = self._stripe
+        return StateDraft(
+            allocate_array(stripe.parameter_count, np.int32),
+            allocate_array(stripe.state_bytes - stripe.weights_bytes, np.uint8),
+        )
+
+    async def prepare_step(self) -> None:
+        """Let the next step take a large stripe's newest state, instead of copying it.
+
+        The disk must be able to rebuild that state, and no snapshot may still be reading it.
+        """
+        if not (self._stripe.holds_one_state and (newest := self.get_newest())):
+            return
+        if not self.can_rebuild(newest.round_number):
+            with suppress(StorageError):
+                await self.store_snapshot(newest)
+        timeout_ms = SNAPSHOT_WAIT_ROUND_FRACTION * self._store.ledger.state.policy.round_ms
+        await self._store.changes.wait_until(lambda: not self._write_lock.locked(), int(timeout_ms))
 
     def take_newest(self) -> StateDraft:
         """Return a draft of the newest state. If that saves a copy, remove the state from memory.
@@ -269,6 +291,16 @@ class StateStore:
                 self._snapshots.add(key)
         self._store.changes.notify()
 
+    async def adopt_snapshot(self, commit: StripeCommit, name: str) -> None:
+        """Like `store_snapshot`, for the file `name`, which is verified and synced."""
+        if not await self._matches_ledger(commit):
+            raise DamagedRecordError(f"{name} has another commit than the ledger")
+        key = SnapshotKey(commit.round_number, commit.seal_index)
+        async with self._write_lock:
+            await asyncio.to_thread(self._store.disk.rename_file, name, self.get_file(key).name)
+            self._snapshots.add(key)
+        self._store.changes.notify()
+
     async def _store_newest(self) -> None:
         """A state that was selected before the pacer's delay would stay in memory during it."""
         if not ((newest := self.get_newest()) and self._is_snapshot_due()):
@@ -308,11 +340,7 @@ class StateStore:
         await asyncio.to_thread(self._store.disk.delete_file, self.get_file(key).name)
 
     def _read_snapshot(self, key: SnapshotKey) -> HeldState:
-        stripe = self._stripe
-        draft = StateDraft(
-            allocate_array(stripe.parameter_count, np.int32),
-            allocate_array(stripe.state_bytes - stripe.weights_bytes, np.uint8),
-        )
+        draft = self.allocate_draft()
         commit = self.get_file(key).read_state(draft.to_buffers())
         return HeldState(commit, draft.to_state())
 
