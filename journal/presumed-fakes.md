@@ -101,4 +101,4 @@ Letting a party's signed result confirm a conviction would halve the first cost.
 ## The passer of a presumed fake
 
 A presumed fake convicted its passer only if the referee became idle before the round was final, so colluders could shield a passer by overloading it. Holding the round would undo the presumption, and a drawn repeat would fail with a second partner.
-The state now keeps the header, its base and its passers for 256 more final rounds. That needs no storage, because aggregators keep abandoned deltas. The limit exists because such a delta can be lost, and the case would then never end.
+The state now keeps the header, its base and its passers for 256 round lengths, and `retire` waits for them; the first version forgot that, and counted rounds, which a complete run lacks. That needs no storage, because aggregators keep abandoned deltas. The limit exists because such a delta can be lost, and the case would then never end.

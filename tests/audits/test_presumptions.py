@@ -8,10 +8,13 @@ from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import ViolationLog
 from roundledger.harness.decisions import derive_decisions
 from roundledger.ledger import disputes, presumptions, transition
-from roundledger.ledger.audits import presumed_passes
+from roundledger.ledger.audits.presumed_passes import RETAINED_ROUND_COUNT
 from roundledger.ledger.duties import list_struck_checks
+from roundledger.ledger.retirement import check_retirement
+from roundledger.ledger.state import RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.history import Finding, Offence
+from roundledger.protocol.orders import EndRun, Retire
 from roundledger.server.referee.cases import list_cases
 from tests.audits.test_probation import FAULTY, create_script
 
@@ -91,13 +94,21 @@ def test_checker_demands_the_conviction_of_that_passer(monkeypatch):
     assert "did not convict participant" in list_violations(script, header.body)
 
 
-def test_unjudged_presumed_passes_expire(monkeypatch):
-    monkeypatch.setattr(presumed_passes, "RETAINED_ROUND_COUNT", 1)
+@pytest.mark.parametrize("has_referee", [True, False])
+def test_retirement_waits_until_presumed_passes_are_judged_or_have_expired(has_referee):
     script, _ = run_incident()
     presume_fakes(script)
     finish_rounds(script)
-    kept = script.state.audits.presumed_passes
-    assert [item.header.body.slot.round_number for item in kept] == [2]
+    script.apply_order(EndRun())
+    with pytest.raises(RejectedCommandError, match="recheck is open"):
+        check_retirement(script.state)
+    if has_referee:
+        for case in list_cases(script.state):
+            script.reexecute_header(case.header)
+    else:
+        script.time_ms += RETAINED_ROUND_COUNT * script.state.policy.round_ms
+    script.apply_order(Retire())
+    assert script.state.is_retired and not list_cases(script.state)
 
 
 @pytest.mark.parametrize("is_game_won", [False, True])

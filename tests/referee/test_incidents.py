@@ -144,16 +144,17 @@ def test_referees_share_the_checks(standby_delay_ms):
     assert max(counts) <= 0.8 * incident.counts[entries.RecordVerdict]
 
 
-def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback():
+@pytest.mark.parametrize("slowness", [(), (PaceDevice(ROUND_MS // 2),)], ids=["fast", "slow"])
+def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback(slowness):
     incident = Incident(faulty_count=1, check_rounds=0.55, last_round=14)
     start_participant = incident.cluster.start_participant
 
     def start_slow_auditor(index, behaviors, **options):
-        slowness = DelayOthersWork(duration_ms=int(0.7 * ROUND_MS))
-        return start_participant(index, behaviors=(slowness, *behaviors), **options)
+        delay = DelayOthersWork(duration_ms=int(0.7 * ROUND_MS))
+        return start_participant(index, behaviors=(delay, *behaviors), **options)
 
     incident.cluster.start_participant = start_slow_auditor
-    state = incident.run((CorruptOperation(first_round=2), StaySilent(), PaceDevice(ROUND_MS // 2)))
+    state = incident.run((CorruptOperation(first_round=2), StaySilent(), *slowness))
     [return_entry] = state.audits.pardons[HONEST_COUNT]
     assert state.convictions[HONEST_COUNT].log_index > return_entry.log_index
     assert state.rollbacks[-1].log_index < return_entry.log_index

@@ -3,6 +3,7 @@
 No stored ledger has that order, so its rule holds in every version.
 """
 
+from roundledger.ledger.audits.presumed_passes import list_presumed_passes
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries, orders
 from roundledger.protocol.draws import RequestRechecks
@@ -26,7 +27,7 @@ def check_retirement(state: LedgerState) -> None:
         raise RejectedCommandError("the run is not complete; end it, and wait for its last round")
     audits = state.audits
     has_rechecks = audits.rechecks or audits.final_ranges or audits.final_audits
-    if state.disputes or state.suspicions or has_rechecks:
+    if state.disputes or state.suspicions or has_rechecks or list_presumed_passes(state):
         raise RejectedCommandError(f"{UNSETTLED_REASON}; try again once a referee has settled it")
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from roundledger.ledger.audits.trials import needs_trial
+from roundledger.ledger.audits.trials import has_pending_trial, needs_trial
 from roundledger.ledger.conditions import count_delivered_slots
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header
@@ -23,6 +23,7 @@ def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
     round_ = state.rounds[header.slot.round_number]
     is_needed = count_delivered_slots(state, round_) < state.policy.min_contributions
     is_early = time_ms < round_.opened_ms + EARLY_ROUND_FRACTION * state.policy.round_ms
+    is_early &= not has_pending_trial(state, header.executor_index)
     return not (is_early or (is_needed and time_ms >= round_.deadline_ms))
 
 

@@ -5,6 +5,7 @@ No stored ledger has that order, so its rule holds in every version.
 
 from roundledger.protocol import entries, orders
 from roundledger.protocol.draws import RequestRechecks
+from tests.oracle.frozen.audits.presumed_passes import list_presumed_passes
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
 _CLOSED_COMMANDS = (
@@ -26,7 +27,7 @@ def check_retirement(state: LedgerState) -> None:
         raise RejectedCommandError("the run is not complete; end it, and wait for its last round")
     audits = state.audits
     has_rechecks = audits.rechecks or audits.final_ranges or audits.final_audits
-    if state.disputes or state.suspicions or has_rechecks:
+    if state.disputes or state.suspicions or has_rechecks or list_presumed_passes(state):
         raise RejectedCommandError(f"{UNSETTLED_REASON}; try again once a referee has settled it")
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.audits.pardons import list_replayable_records
+from roundledger.ledger.audits.presumed_passes import list_presumed_passes
 from roundledger.ledger.audits.trials import list_trials
 from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
@@ -96,6 +97,7 @@ def list_cases(
         for item in list_replayable_records(state, round_)
     )
     tasks = list_referee_audits(state)
+    presumed = (Case(item.header, item.stripe_weights) for item in list_presumed_passes(state))
 
     def iterate_audits(is_final: bool) -> Iterator[Case]:
         for task in tasks:
@@ -113,15 +115,9 @@ def list_cases(
         share.order_cases(map(build_case, list_trials(state))),
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
-        islice(share.order_cases(_iterate_final_presumptions(state)), MAX_AUDIT_CASES),
+        islice(share.order_cases(presumed), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
-
-
-def _iterate_final_presumptions(state: LedgerState) -> Iterator[Case]:
-    for item in state.audits.presumed_passes:
-        if not has_removed_data(state, item.header.body.slot):
-            yield Case(item.header, item.stripe_weights)
 
 
 def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:

@@ -5,23 +5,34 @@ from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import ParticipantIndex
 from tests.oracle.frozen.audits.state import PresumedPass
 from tests.oracle.frozen.state import LedgerState, Round
+from tests.oracle.frozen.takedowns import has_removed_data
 
-# A record is dropped after this many further final rounds, because its inputs may be lost.
+# A record expires this many round lengths after finality, because its inputs may be lost.
 RETAINED_ROUND_COUNT = 256
+
+
+def list_presumed_passes(state: LedgerState) -> list[PresumedPass]:
+    """Return those that a referee should still judge."""
+    return [
+        item
+        for item in state.audits.presumed_passes
+        if state.time_ms < item.expiry_ms and not has_removed_data(state, item.header.body.slot)
+    ]
 
 
 def keep_presumed_passes(state: LedgerState, round_: Round) -> None:
     """Call when `round_` becomes final."""
-    audits, min_round = state.audits, round_.round_number - RETAINED_ROUND_COUNT
-    audits.presumed_passes = [
-        item for item in audits.presumed_passes if item.header.body.slot.round_number > min_round
-    ]
+    audits = state.audits
+    audits.presumed_passes = list_presumed_passes(state)
+    expiry_ms = state.time_ms + RETAINED_ROUND_COUNT * state.policy.round_ms
     for item in round_.struck.values():
         facts = item.audits
         passers = facts.auditor_indexes + facts.uncounted_indexes + facts.voided_indexes
         if item.finding is Finding.PRESUMED_FALSE and passers:
             stripe_weights = state.get_stripe_weights(item.header)
-            audits.presumed_passes.append(PresumedPass(item.signed_header, stripe_weights, passers))
+            audits.presumed_passes.append(
+                PresumedPass(item.signed_header, stripe_weights, passers, expiry_ms)
+            )
 
 
 def list_presumed_passers(state: LedgerState, header: Header) -> list[ParticipantIndex]:

@@ -228,6 +228,7 @@ class PresumedPass(Struct, frozen=True):
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
     auditor_indexes: tuple[ParticipantIndex, ...]
+    expiry_ms: int
 
 
 class Probation(Struct):

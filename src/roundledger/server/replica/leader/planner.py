@@ -315,3 +315,4 @@ def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
     for round_ in state.rounds.values():
         if round_.window_start_ms is not None:
             yield round_.window_start_ms + policy.window_ms
+    yield from (item.expiry_ms for item in state.audits.presumed_passes)
