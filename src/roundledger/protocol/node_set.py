@@ -58,6 +58,15 @@ class NodeSet(Record, frozen=True):
         actions = (order.body.action for order in self.orders)
         return [item for item in actions if isinstance(item, ChangeReplicas)]
 
+    @property
+    def voter_additions(self) -> tuple[Signed[Order], ...]:
+        names = self.voter_names
+        return tuple(
+            order
+            for order in self.orders
+            if isinstance(action := order.body.action, AddNode) and action.node.id.name in names
+        )
+
     def list_names(self, role: NodeRole | None = None) -> list[str]:
         """Return the present nodes, the oldest first."""
         names, removed_names = dict.fromkeys([*self.initial_names, *self.added]), self.removed_names

@@ -1,5 +1,8 @@
 """What a run tells its ancestors and its successors about its verdicts."""
 
+from typing import Annotated
+
+from msgspec import Meta
 from msgspec.structs import replace
 
 from roundledger.protocol.certificates import AncestorStatus, Cosigned, Finalization
@@ -7,7 +10,12 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord
 from roundledger.protocol.enrollment import InviteId
 from roundledger.protocol.history import Advisory, Conviction
-from roundledger.protocol.manifest import Manifest, SignedManifest, compute_run_id
+from roundledger.protocol.manifest import (
+    MAX_REPLICA_COUNT,
+    Manifest,
+    SignedManifest,
+    compute_run_id,
+)
 from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed
 
@@ -37,6 +45,8 @@ class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
 
     DOMAIN = "verdict-notice"
 
+    # The orders that added those of the voters which the manifest lacks. They hold the URLs.
+    additions: Annotated[tuple[Signed[Order], ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
     # Of all rounds, as `withdrawals`.
     advisories: tuple[Advisory, ...] = ()
     # Of the requested round, if any.

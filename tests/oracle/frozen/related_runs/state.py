@@ -7,7 +7,7 @@ from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.identifiers import LogIndex, ParticipantIndex
 from roundledger.protocol.manifest import Manifest, ParentLink
-from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.related_runs import KeyVerdict
 from roundledger.protocol.signatures import PublicKey, Signed
 
@@ -47,6 +47,8 @@ class RelatedRuns(Struct):
     # Both by run id. A report with fewer key replacements may be signed by keys that leaked.
     key_replacement_counts: dict[bytes, int] = field(default_factory=dict)
     closings: dict[bytes, Signed[ClosingStatement]] = field(default_factory=dict)
+    # By run id: the `additions` of its latest report.
+    additions: dict[bytes, tuple[Signed[Order], ...]] = field(default_factory=dict)
 
 
 def create_related_runs(manifest: Manifest) -> RelatedRuns:

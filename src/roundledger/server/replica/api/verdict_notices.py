@@ -104,6 +104,7 @@ class VerdictNoticeService:
         # No entry is applied between the end of this call and the other fields.
         finalization = await self._derive_finalization(number) if number else None
         return VerdictNotice(
+            additions=state.nodes.voter_additions,
             advisories=tuple(state.advisories),
             finalization=finalization,
             is_retired=state.is_retired,

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AsyncExitStack, suppress
 from typing import NamedTuple
 
@@ -16,12 +16,13 @@ from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordClosing, RecordReport
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import compute_run_id
+from roundledger.protocol.nodes import AddNode
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Transport
-from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 
@@ -46,13 +47,27 @@ class _Source(NamedTuple):
         return f"ancestor run {self.run_id.hex()}" if self.run_id else "the successor run"
 
 
+def _iterate_added_urls(state: LedgerState, run_ids: Iterable[Digest]) -> Iterator[str]:
+    """Yield those of the replicas that this run's owner has added to other runs."""
+    for run_id in run_ids:
+        for order in state.related.additions.get(run_id, ()):
+            with suppress(VerificationError):
+                action = verify_signature(run_id, order, state.manifest.owner_key).action
+                if isinstance(action, AddNode):
+                    yield action.node.url
+
+
 def _iterate_sources(state: LedgerState) -> Iterator[_Source]:
     """A replica contacts only URLs that its own owner has signed."""
-    for item in state.related.ancestors[: count_own_ancestors(state) + 1]:
+    related = state.related
+    for item in related.ancestors[: count_own_ancestors(state) + 1]:
         if item.urls and not item.is_closed:
-            yield _Source(item.urls, item.owner_key, item.link.run_id, item.link.round_number)
+            urls = *_iterate_added_urls(state, [item.link.run_id]), *item.urls
+            yield _Source(urls, item.owner_key, item.link.run_id, item.link.round_number)
     if state.is_run_complete and not state.is_retired and (handover := find_handover(state)):
-        yield _Source(handover.replica_urls, state.manifest.owner_key)
+        run_ids = sorted(related.additions.keys() - {i.link.run_id for i in related.ancestors})
+        urls = *_iterate_added_urls(state, run_ids), *handover.replica_urls
+        yield _Source(urls, state.manifest.owner_key)
 
 
 class RelatedRunPoller:
