@@ -168,6 +168,8 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
     statuses, related.ancestors = list_ancestor_statuses(state), effect.ancestors
     if isinstance(command, RecordReport):
         replacements = command.report.notice.body.key_replacements
+        if additions := command.report.notice.body.additions:
+            related.additions[effect.run_id] = additions
     else:
         replacements = command.closing.body.certificate.finalization.key_replacements
         related.closings[effect.run_id] = command.closing
