@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import TypeVar
 
 from roundledger.ledger.state import Round
@@ -11,6 +11,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
@@ -27,6 +28,7 @@ from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
+from roundledger.server.aggregator.store.sum_budget import SumBudget
 from roundledger.server.aggregator.store.verified import (
     matches_digest,
     select_verified_updates,
@@ -55,11 +57,13 @@ class StripeStore:
         space: DiskSpace,
         archive: ArchiveClient | None,
         backup_archive: ArchiveClient | None,
+        sum_budget: SumBudget | None = None,
     ) -> None:
         self.stripe = stripe
         self.ledger = ledger
         self.disk = disk
         self.space = space
+        self.sum_budget = sum_budget or SumBudget()
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = StripeChanges(lambda: compute_routine_delay_ms(ledger.state))
         self.catalog = RoundCatalog(self.changes.notify)
@@ -274,9 +278,12 @@ class StripeStore:
             raise DamagedRecordError(str(error)) from error
 
     async def compute_sum(self, commit: StripeCommit) -> StripeSum:
-        stripe_sum = await asyncio.to_thread(StripeSum, self.stripe.recipe, self.stripe.index)
-        async for _, payloads in self.iterate_payloads(commit):
-            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
+        """Other callers than bulk repairs hold `BulkPacer.resum_permits`, or derive the head."""
+        is_bulk = call_priority.get() is Priority.BULK
+        async with self.sum_budget.reserve_sum(self.stripe) if is_bulk else nullcontext():
+            stripe_sum = await asyncio.to_thread(StripeSum, self.stripe.recipe, self.stripe.index)
+            async for _, payloads in self.iterate_payloads(commit):
+                await asyncio.to_thread(stripe_sum.add_payloads, payloads)
         return stripe_sum
 
     async def iterate_payloads(
