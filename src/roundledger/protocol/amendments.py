@@ -42,7 +42,7 @@ Training = tuple[TrainingAmendment, ...]
 UPPER_LEVEL = TrainingAmendment(change=TrainingChange(is_upper=True), first_round=1)
 
 
-class WorkSize(NamedTuple):
+class StepCounts(NamedTuple):
     """The local steps of one round's slots."""
 
     lower_steps: int
@@ -52,14 +52,14 @@ class WorkSize(NamedTuple):
     def upper_steps(self) -> int:
         return self.lower_steps * self.upper_step_factor
 
-    def apply_change(self, change: TrainingChange) -> "WorkSize":
+    def apply_change(self, change: TrainingChange) -> "StepCounts":
         factor = change.upper_step_factor or self.upper_step_factor
-        return WorkSize(change.local_steps or self.lower_steps, factor)
+        return StepCounts(change.local_steps or self.lower_steps, factor)
 
 
-def compute_work_size(recipe: Recipe, training: Training) -> WorkSize:
+def compute_work_size(recipe: Recipe, training: Training) -> StepCounts:
     """Return the size after all of `training`. A program without the setting has one step."""
-    size = WorkSize(recipe.program.settings.get(LOCAL_STEPS, 1))
+    size = StepCounts(recipe.program.settings.get(LOCAL_STEPS, 1))
     for item in training:
         size = size.apply_change(item.change)
     return size
