@@ -82,6 +82,13 @@ def test_no_report_recurs_and_one_round_allows_a_rise_and_a_drop():
     assert [item is None for item in outcomes] == [True, False, True, False, False]
 
 
+def test_key_cannot_log_a_report_for_each_earlier_round():
+    fleet = ComparedFleet()
+    fleet.open_round(4)
+    assert "too old" in fleet.report_level(0, 2)
+    assert fleet.report_level(0, 3) is None
+
+
 def test_level_stays_closed_unless_40_percent_of_the_keys_can_audit_it():
     assert list_upper_hosts(ComparedFleet((0.05, 0.4, 0.4, 0.4)).open_round(2)) == ()
     assert has_audit_capacity(1000, [10**6] * 40, 100)

@@ -20,6 +20,9 @@ def check_level_report(state: LedgerState, report: LevelReport) -> None:
         raise RejectedCommandError(f"participant {index} is not active")
     if report.round_number > state.last_opened_round:
         raise RejectedCommandError(f"round {report.round_number} has not opened")
+    # Each earlier round would allow two more entries. One report can cross the next opening.
+    if report.round_number < state.last_opened_round - 1:
+        raise RejectedCommandError(f"a report of round {report.round_number} is too old")
     if not report.supersedes(state.level_reports.get(index)):
         raise RejectedCommandError(f"participant {index} has a later report")
 

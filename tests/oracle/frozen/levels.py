@@ -22,6 +22,8 @@ def record_level_report(state, report):
         raise RejectedCommandError(f"participant {index} is not active")
     if report.round_number > state.last_opened_round:
         raise RejectedCommandError(f"round {report.round_number} has not opened")
+    if report.round_number < state.last_opened_round - 1:
+        raise RejectedCommandError(f"a report of round {report.round_number} is too old")
     if old := state.level_reports.get(index):
         is_drop = report.round_number == old.round_number and old.is_upper and not report.is_upper
         if not (report.round_number > old.round_number or is_drop):
