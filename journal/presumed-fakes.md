@@ -87,7 +87,8 @@ Each such run takes four to eight minutes, so `benchmarks.incidents` was written
 | First | -1 | 8 | 4.54 / 6.3 | | 8.2 / 14.1 |
 | Idle time only | 0.5 | 8 | 5.97 / 11.3 | 6.89 / 9.8 | |
 | Before checks whose window is open | 0.5 | 8 | 5.62 / 10.8 | 6.78 / 9.1 | |
-| **First** | **0.5** | **8** | **4.35 / 6.8** | **3.50 / 6.3** | **8.9 / 16.1** |
+| First | 0.5 | 8 | 4.35 / 6.8 | 3.50 / 6.3 | 8.9 / 16.1 |
+| **First** | **0.5** | **4** | **4.35 / 6.8** | **3.50 / 6.3** | **9.7 / 13.1** |
 
 A true hint needs its execution anyway, and the sooner it runs, the fewer rounds its key has in the queue. So hints are no longer limited to idle time. That exposed a fault: the ledger rejects the verdict on a false hint whose audit has ended,
 and the referee repeated that execution until the round was final. At the new priority it stopped the model for good. Such a hint now ends, and suspends its sender.

@@ -96,7 +96,10 @@ def test_checker_demands_the_conviction_of_that_passer(monkeypatch):
 
 @pytest.mark.parametrize("has_referee", [True, False])
 def test_retirement_waits_until_presumed_passes_are_judged_or_have_expired(has_referee):
-    script, _ = run_incident()
+    script = create_script()
+    script.run_rounds(2)
+    script.answer_audits()
+    script.convict_participant(FAULTY)
     presume_fakes(script)
     finish_rounds(script)
     script.apply_order(EndRun())

@@ -91,7 +91,7 @@ class Incident:
 
 
 def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path):
-    incident = Incident(faulty_count=4, check_rounds=2)
+    incident = Incident(faulty_count=4, check_rounds=1)
     state = incident.run(export_path=tmp_path)
     findings = incident.count_findings()
     assert findings[Finding.PRESUMED_FALSE] >= 10

@@ -21,7 +21,7 @@ MIN_CHECK_ROUND_FRACTION = 1 / 20
 BUSY_ROUND_COUNT = 1
 # The checks of several keys may take a challenge window, or this many round lengths.
 # A longer queue feeds itself: each later conviction strikes the rounds that it keeps from finality.
-MIN_QUEUE_ROUND_COUNT = 8
+MIN_QUEUE_ROUND_COUNT = 4
 
 
 class StruckWork(NamedTuple):
