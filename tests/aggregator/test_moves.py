@@ -21,18 +21,27 @@ from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.groups import GroupPlan, PlaceStripes
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.replies import RequestError, UnavailableError, WrongNodeError
+from roundledger.protocol.replies import (
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+    WrongNodeError,
+)
 from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.protocol.rules import VERSION_1
 from roundledger.server.aggregator.node import Aggregator
+from roundledger.server.aggregator.serve.dataset import DatasetService
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import write_file
+from roundledger.storage.stored_dataset import StoredDataset
 from tests.aggregator import cluster as cluster_module
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_dataset_repair import DatasetCluster
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import wait_until
 from tests.support.nodes import build_addition
+from tests.support.runs import TEST_TEXT
 
 
 @pytest.fixture(autouse=True)
@@ -233,6 +242,45 @@ async def test_the_target_copies_the_stored_initial_weights_first(tmp_path, monk
     cluster.place_stripes((3, 1, 2))
     await cluster.advance_move()
     assert (tmp_path / "3/weights").read_bytes() == weights
+
+
+@run_simulated
+async def test_the_target_copies_the_dataset_first(tmp_path, monkeypatch):
+    get_chunk, is_served = DatasetService.get_chunk, False
+
+    def create_aggregator(context, settings, text, *arguments):
+        stored = StoredDataset(context.run.manifest.recipe, tmp_path / "text", tmp_path)
+        return Aggregator(
+            context, settings, stored if context.node_index == 3 else text, *arguments
+        )
+
+    async def withhold_chunk(service, request):
+        if not is_served:
+            raise NotFoundError("the chunk is withheld")
+        return await get_chunk(service, request)
+
+    monkeypatch.setattr(cluster_module, "Aggregator", create_aggregator)
+    monkeypatch.setattr(DatasetService, "get_chunk", withhold_chunk)
+    cluster = await start_move()
+    cluster.place_stripes((3, 1, 2))
+    await asyncio.sleep(20)
+    assert cluster.get_progress().missing_part == "a dataset"
+    is_served = True
+    await cluster.advance_move()
+    assert (tmp_path / "text").read_bytes() == TEST_TEXT
+
+
+@run_simulated
+async def test_shards_count_only_after_a_pass_whose_damage_is_repaired(tmp_path):
+    cluster = DatasetCluster(tmp_path)
+    for index in range(3):
+        cluster.write_record(index, 4, b"damage")
+    await cluster.start()
+    assert not cluster.services[0].has_all_data()
+    name = cluster.layout.get_file_name(1)
+    (tmp_path / "1" / name).write_bytes(cluster.expected[name])
+    await wait_until(cluster.services[0].has_all_data)
+    assert cluster.read_files(0) == cluster.expected
 
 
 async def replace_whole_group(cluster):

@@ -68,7 +68,7 @@ class SharedComponents:
     archive: ArchiveClient | None
     backup_archive: ArchiveClient | None
     load_initial_weights: InitialStripeSource
-    has_added_data: Callable[[], bool]
+    has_all_data: Callable[[], bool]
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal = field(default_factory=ChangeSignal)
     read_permits: asyncio.Semaphore = field(
@@ -279,7 +279,7 @@ class GroupMember:
             "disk space": self.space.has_margin(0 if self.peers.is_member else round_bytes),
             "the head's weights": self.is_ready(),
             "a final checkpoint": self._final_state.can_roll_back(),
-            "an added dataset": self._shared.has_added_data(),
+            "a dataset": self._shared.has_all_data(),
             "the initial state or the hashes of excluded data": self._checked_move == move,
         }
         return MoveProgress(

@@ -93,7 +93,7 @@ class Aggregator:
             ArchiveClient(context, archive) if archive else None,
             ArchiveClient(context, backup_archive, "backup_archive") if backup_archive else None,
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
-            self._dataset.has_added_data,
+            self._dataset.has_all_data,
         )
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
         self._holdings = StripeHoldings(shared, settings)

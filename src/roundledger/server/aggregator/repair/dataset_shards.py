@@ -61,6 +61,7 @@ class ShardRepairer:
         url = manifest.recipe.shards and manifest.recipe.shards.url
         self._mirror = ShardMirror(url, dataset.layout) if url else None
         self._damaged_shards: set[int] = set()
+        self._is_scrubbed = False
         self._changes = ChangeSignal()
 
     async def run(self) -> None:
@@ -68,6 +69,10 @@ class ShardRepairer:
         await run_concurrently(
             [self._scrub_shards(), self._changes.run_reconciler(self._repair_shards, retry_ms)]
         )
+
+    def has_all_shards(self) -> bool:
+        """Return whether a whole pass has ended, and all damage that it found is repaired."""
+        return self._is_scrubbed and not self._damaged_shards
 
     def record_damage(self, chunk_index: int) -> None:
         shard_index = self._dataset.layout.get_shard_index(chunk_index)
@@ -113,6 +118,7 @@ class ShardRepairer:
             for shard_index in (*range(start, shard_count), *range(start)):
                 async for indexes in self._iterate_damage(shard_index):
                     self.record_damage(indexes[0])
+            self._is_scrubbed = True
             await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
 
     async def _repair_shards(self) -> None:

@@ -78,7 +78,14 @@ class DatasetService:
         if isinstance(self._dataset, ShardedDataset):
             self._repairer = ShardRepairer(context, settings, self._dataset, self._is_removed, lock)
         self._added = AddedDataService(context, settings, ledger, self._is_removed)
-        self.has_added_data = self._added.has_all_shards
+
+    def has_all_data(self) -> bool:
+        """Return whether this node holds the manifest's dataset and the added ones."""
+        if self._repairer:
+            has_first = not self._stored or self._repairer.has_all_shards()
+        else:
+            has_first = not self._stored or isinstance(self._dataset, WholeDataset)
+        return has_first and self._added.has_all_shards()
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(GET_DATASET_CHUNK, self.get_chunk)
