@@ -24,7 +24,7 @@ class LevelRules:
                 report, old = signed.body, self._reports.get(signed.body.participant_index)
                 old_key = (old.round_number, not old.is_upper) if old else (0, False)
                 key = report.round_number, not report.is_upper
-                if key <= old_key or report.round_number > before.last_opened_round:
+                if key <= old_key or before.last_opened_round - report.round_number not in (0, 1):
                     self._add_violation(log_index, f"{report} is out of order")
                 self._reports[report.participant_index] = report
             # The interpreter has reported a round that must not open, and has no attempt for it.
