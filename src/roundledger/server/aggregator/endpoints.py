@@ -73,6 +73,8 @@ class FinalStateRequest(Message, frozen=True):
 
 class FinalStateReply(Message, frozen=True):
     round_number: PositiveRoundField
+    # `compute_checksum` of the weights and of the optimizer state.
+    checksums: tuple[bytes, ...]
 
 
 class ForwardedHeaders(Message, frozen=True):
@@ -100,7 +102,7 @@ FETCH_OBJECT = Endpoint(
     "fetch_object",
     ObjectRead,
     ByteRange,
-    "A stored delta, or weights or optimizer state that are in memory. It rebuilds nothing.",
+    "A stored delta, or weights or optimizer state, in memory or pinned. It rebuilds nothing.",
 )
 FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
@@ -113,7 +115,7 @@ PIN_FINAL_STATE = Endpoint(
     "pin_final_state",
     FinalStateRequest,
     FinalStateReply,
-    "Load the latest stored state of a final round, so that `fetch_object` serves it.",
+    "Keep the latest stored state of a final round, so that `fetch_object` serves it.",
 )
 FORWARD_HEADERS = Endpoint(
     "witness_headers",

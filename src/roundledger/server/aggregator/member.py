@@ -28,6 +28,7 @@ from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.maintenance import Maintenance, StripeParts
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
+from roundledger.server.aggregator.repair.snapshot_copies import SnapshotCopier
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.serve.downloads import DownloadHandler
 from roundledger.server.aggregator.serve.group import GroupHandler
@@ -123,7 +124,8 @@ class GroupMember:
         self.guard = guard = LedgerGuard(store, context.problems)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
-        self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
+        copier = SnapshotCopier(store, states, peers)
+        self._final_state = FinalStateRepairer(store, states, deriver, copier, pacer)
         loader = shared.load_initial_weights
         self._initial_files = loader if isinstance(loader, InitialStateFiles) else None
         self.maintenance = Maintenance(

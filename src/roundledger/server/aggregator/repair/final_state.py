@@ -4,16 +4,20 @@ A new member copies only the head's state, which a rollback abandons, and of an 
 the result file. It therefore also needs the state of a final round that is at least as late.
 """
 
+from collections import Counter
+
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
-from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.repair.snapshot_copies import SnapshotCopier
 from roundledger.server.aggregator.store.catalog import (
     RoundState,
 )
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
+from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sums import MAX_AWAITING_SUM_COUNT, RoundSum
 from roundledger.server.aggregator.tasks import RetrySchedule
 
 
@@ -23,13 +27,13 @@ class FinalStateRepairer:
         store: StripeStore,
         states: StateStore,
         deriver: Deriver,
-        transfer: StateTransfer,
+        copier: SnapshotCopier,
         pacer: BulkPacer,
     ) -> None:
         self._store = store
         self._states = states
         self._deriver = deriver
-        self._transfer = transfer
+        self._copier = copier
         self._pacer = pacer
         self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         # These final rounds were found to replay from this disk, at that `damage_count`.
@@ -45,11 +49,11 @@ class FinalStateRepairer:
             await self._retries.attempt_all([remote_round], self._store_state)
 
     async def _store_state(self, min_round: int) -> None:
-        """Store the state of a final round from `min_round` on."""
+        """Store the state of a final round from `min_round` on, or the sum of that round."""
         states, final_round = self._states, self._store.ledger.state.final_round
         if not any(min_round <= held.round_number <= final_round for held in states.list_cached()):
             await self._copy_snapshot()
-        if states.get_final_snapshot_round() >= min_round:
+        if states.get_final_snapshot_round() >= min_round or await self._store_sum(min_round):
             return
         held = await states.load_nearest(self._store.ledger.state.final_round)
         while held.round_number < min_round:
@@ -58,11 +62,26 @@ class FinalStateRepairer:
                 return  # The snapshot of the head has become final.
         await states.store_snapshot(held)
 
+    async def _store_sum(self, round_number: int) -> bool:
+        """A replay holds two more states, so a large stripe keeps a few sums, as its peers do."""
+        store, stripe = self._store, self._store.stripe
+        sum_count = round_number - self._states.get_final_snapshot_round()
+        has_room = store.space.has_room(sum_count * stripe.weights_bytes, SpaceUse.OPTIONAL)
+        if not (stripe.holds_one_state and sum_count <= MAX_AWAITING_SUM_COUNT and has_room):
+            return False
+        commit = await store.load_commit(round_number)
+        # Derivations need this permit, so it must not wait for the archive.
+        async with self._pacer.resum_permits:
+            if stripe_sum := await store.backups.find_sum(commit):
+                # Only the correction of a non-final round's sum needs the digests of its updates.
+                await self._states.sums.write_sum(RoundSum(commit, Counter(), stripe_sum))
+        return stripe_sum is not None
+
     async def _copy_snapshot(self) -> None:
         await self._pacer.wait_for_state_transfers()
         own_round = self._states.get_final_snapshot_round()
         try:
-            await self._states.store_snapshot(await self._transfer.copy_final_state(own_round + 1))
+            await self._copier.copy_snapshot(own_round + 1)
         except RequestError as error:
             # An absent peer must not cause a replay of the whole run.
             if not (own_round or isinstance(error, NotFoundError)):

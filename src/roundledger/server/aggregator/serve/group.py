@@ -19,17 +19,19 @@ from roundledger.server.aggregator.endpoints import (
     ParityRequest,
 )
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
+from roundledger.server.aggregator.serve.snapshot_pins import (
+    MAX_PINNED_STATES,
+    PIN_TIMEOUT_MS,
+    SnapshotPins,
+)
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Label, parse_record
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage.disk import DamagedRecordError
+from roundledger.storage.framing import compute_checksum
 from roundledger.training.aggregation import StripeState
-
-# A state that a member is copying stays in memory for this long after each of its requests.
-PIN_TIMEOUT_MS = 120_000
-MAX_PINNED_STATES = 2
 
 
 class GroupHandler:
@@ -38,6 +40,7 @@ class GroupHandler:
         self._store = store
         self._weights = weights
         self._pins: dict[StripeState, asyncio.TimerHandle] = {}
+        self._snapshot_pins = SnapshotPins(store, states)
 
     async def get_updates(self, request: FetchRequest) -> FetchReply:
         store, number, digests = self._store, request.round_number, request.update_digests
@@ -56,6 +59,8 @@ class GroupHandler:
         )
 
     async def get_object(self, request: ObjectRead) -> ByteRange:
+        if reply := await self._snapshot_pins.read_range(request):
+            return reply
         digest = request.digest
         for state in (*self._pins, *(held.state for held in self._weights.list_states())):
             digests = state.weights_digest, state.optimizer_digest
@@ -97,14 +102,21 @@ class GroupHandler:
 
     async def pin_final_state(self, request: FinalStateRequest) -> FinalStateReply:
         states, final_round = self._states, self._store.ledger.state.final_round
-        numbers = [held.round_number for held in states.list_cached()]
-        numbers.append(states.get_final_snapshot_round())
-        if any(request.min_round <= number <= final_round for number in numbers):
-            held = await states.load_nearest(final_round)
-            if held.round_number >= request.min_round:
-                self._unpin_state(held.state)
-                self._pin_state(held.state)
-                return FinalStateReply(RoundNumber(held.round_number))
+        snapshot_round = states.get_final_snapshot_round()
+        numbers = range(max(request.min_round, snapshot_round + 1), final_round + 1)
+        if cached := [held for held in states.list_cached() if held.round_number in numbers]:
+            number, state = cached[-1].round_number, cached[-1].state
+            self._unpin_state(state)
+            self._pin_state(state)
+            checksums = await asyncio.to_thread(
+                lambda: tuple(compute_checksum([part]) for part in state.to_buffers())
+            )
+            return FinalStateReply(RoundNumber(number), checksums)
+        for key in states.list_snapshots():
+            if request.min_round <= key.round_number == snapshot_round:
+                with suppress(DamagedRecordError):
+                    checksums = await self._snapshot_pins.pin_snapshot(key)
+                    return FinalStateReply(RoundNumber(snapshot_round), checksums)
         raise NotFoundError(f"no state of a final round from {request.min_round} on is stored")
 
     def _pin_state(self, state: StripeState) -> None:
