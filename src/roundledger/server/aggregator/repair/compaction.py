@@ -51,7 +51,8 @@ async def write_compacted(
         # The sum does not show which copy was wrong, so each source comes first once.
         for attempt_index in range(1 + len(peers.peer_names)):
             with suppress(VerificationError):
-                return await _attempt_compaction(store, peers, commit, attempt_index, name)
+                async with store.sum_budget.reserve_sum(store.stripe):
+                    return await _attempt_compaction(store, peers, commit, attempt_index, name)
             store.wrong_value_count += 1
         raise VerificationError(
             f"no copy of the updates of round {commit.round_number} has its aggregate digest"
@@ -77,7 +78,8 @@ async def require_updates(
 
 async def collect_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> StripeSum:
     """Like `write_compacted`, but only return the verified sum."""
-    return await _Compaction(store, peers, commit, 0).add_updates()
+    async with store.sum_budget.reserve_sum(store.stripe):
+        return await _Compaction(store, peers, commit, 0).add_updates()
 
 
 async def _attempt_compaction(
@@ -113,7 +115,6 @@ class _Compaction:
         self._peers = peers
         self._commit = commit
         self._attempt_index = attempt_index
-        self._sum = StripeSum(store.stripe.recipe, store.stripe.index)
         # An outage of the archive does not mean that updates are lost.
         self._outage: UnavailableError | None = None
         self.has_asked_archive = self.is_index_inferred = False
@@ -152,6 +153,8 @@ class _Compaction:
     async def _process_batches(self, add_batch: Callable[[list[memoryview]], None]) -> None:
         """`add_batch` runs on a thread, and adds the payloads to the sum."""
         lost_indexes: list[int] = []
+        stripe = self._store.stripe
+        self._sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
         for indexes in self._store.stripe.split_batches(range(self._commit.update_count)):
             payloads = await self._obtain_payloads(indexes)
             if self.parity:
