@@ -52,7 +52,8 @@ async def test_a_rollback_does_not_make_a_replaced_member_replay_the_run(monkeyp
     take_step, round_numbers = Stepper.take_step, []
 
     def record_step(stepper, round_number, *arguments):
-        round_numbers.append(round_number)
+        if stepper is cluster.nodes[2].members[0].deriver.stepper:
+            round_numbers.append(round_number)
         return take_step(stepper, round_number, *arguments)
 
     monkeypatch.setattr(Stepper, "take_step", record_step)
