@@ -18,7 +18,7 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Rederivation
-from roundledger.protocol.replies import InvalidRequestError, NotFoundError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.training.dataset import JoinedDataset, WholeDataset
 from roundledger.training.exclusions import ChunkMap, apply_amendments
 from roundledger.training.execution import CorruptInputError, execute_contribution
@@ -194,6 +194,25 @@ def test_aggregators_complete_their_copies_and_never_restore_an_erased_chunk():
         with pytest.raises(NotFoundError, match="has removed"):
             request = DatasetRead(DATASET.spec.root, 1)
             await cluster.create_session("user").call(["aggregator-0"], GET_DATASET_CHUNK, request)
+
+    cluster.loop.run(run_scenario())
+
+
+def test_aggregator_that_is_behind_the_ledger_does_not_deny_an_added_dataset():
+    cluster = create_decoder_cluster()
+
+    async def run_scenario():
+        await start_and_add(cluster)
+        for name in *cluster.run.manifest.list_replica_names(), "aggregator-0":
+            cluster.kill_process(name)
+        cluster.start_node("aggregator-0")
+        await asyncio.sleep(1)
+        transport, request = (
+            cluster.create_session("user").transport,
+            DatasetRead(DATASET.spec.root, 0),
+        )
+        with pytest.raises(UnavailableError):
+            await transport.call("aggregator-0", GET_DATASET_CHUNK, request, timeout_ms=60_000)
 
     cluster.loop.run(run_scenario())
 

@@ -214,6 +214,8 @@ class DatasetService:
         return any(contains_chunk(item.ranges, chunk_index) for item in removals)
 
     async def get_chunk(self, request: DatasetRead) -> ByteRange:
+        if all(spec.root != request.digest for spec in (self._dataset.spec, *self._added.specs)):
+            await self._ledger.synchronize()  # A later entry may have added it.
         specs = self._dataset.spec, *self._added.specs
         index = next((i for i, spec in enumerate(specs) if spec.root == request.digest), None)
         chunk_indexes = range(0) if index is None else get_chunk_indexes(index, specs[index])
