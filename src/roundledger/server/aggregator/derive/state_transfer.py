@@ -9,8 +9,8 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
-from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.server.aggregator.endpoints import FETCH_OBJECT, PIN_FINAL_STATE, FinalStateRequest
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.aggregator.endpoints import FETCH_OBJECT
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
@@ -124,26 +124,6 @@ class StateTransfer:
         self._is_replaying_run = False
         store.catalog.record_gap(number)
         return HeldState(commit, state)
-
-    async def copy_final_state(self, min_round: int) -> HeldState:
-        """Raise `NotFoundError` if every peer's state of a final round precedes `min_round`."""
-        store, peers = self._store, self._peers
-        request = FinalStateRequest(store.stripe.index, RoundNumber(min_round))
-        work_ms = store.stripe.state_bytes // LOADED_BYTES_PER_MS
-
-        async def copy_state(name: str) -> HeldState:
-            number = (
-                await peers.call(name, PIN_FINAL_STATE, request, work_ms=work_ms)
-            ).round_number
-            if not min_round <= number <= store.ledger.state.final_round:
-                raise UnavailableError(f"round {number} precedes {min_round=} or is not final here")
-            commit = await store.load_commit(number)
-            try:
-                return HeldState(commit, await self._download_state(name, commit))
-            except NotFoundError as error:  # Other copies have displaced the pinned state.
-                raise UnavailableError(str(error)) from error
-
-        return await peers.try_members(peers.rotate_peers(store.stripe.index + 1), copy_state)
 
     async def _download_state(self, name: str, commit: StripeCommit) -> StripeState:
         """Fill the state's own arrays, so that no part of it is in memory twice."""

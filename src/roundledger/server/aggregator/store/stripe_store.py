@@ -57,13 +57,13 @@ class StripeStore:
         space: DiskSpace,
         archive: ArchiveClient | None,
         backup_archive: ArchiveClient | None,
-        sum_budget: SumBudget | None = None,
+        sum_budget: SumBudget,
     ) -> None:
         self.stripe = stripe
         self.ledger = ledger
         self.disk = disk
         self.space = space
-        self.sum_budget = sum_budget or SumBudget()
+        self.sum_budget = sum_budget
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = StripeChanges(lambda: compute_routine_delay_ms(ledger.state))
         self.catalog = RoundCatalog(self.changes.notify)
