@@ -58,16 +58,30 @@ def test_earlier_revision_rejects_the_entry():
     create_script(revision=1).expect_rejection(command, "revision 2")
 
 
-def test_idle_auditors_pass_every_contribution_twice():
-    script = create_script()
-    for _ in range(4):
+def run_idle_rounds(script, round_count):
+    for _ in range(round_count):
         script.run_rounds()
         script.answer_audits()
-    newest = script.state.rounds[4]
-    assert newest.audits.policy.repeat_ppm == MILLION
+    return [round_.audits.policy.repeat_ppm for round_ in script.state.rounds.values()]
+
+
+def test_rate_falls_at_once_when_required_audits_are_late():
+    script = create_script()
+    assert run_idle_rounds(script, 6)[-1] >= 500_000
+    for _ in range(3):
+        script.run_rounds()
+    script.run_planner()
+    assert script.open_round().audits.policy.repeat_ppm == BASE_PPM
+
+
+def test_idle_auditors_pass_every_contribution_twice():
+    script = create_script()
+    rates = run_idle_rounds(script, 12)
+    assert rates[-1] == MILLION and max(np.diff(rates)) == 100_000
+    newest = script.state.rounds[12]
     assert {len(item.audits.auditor_indexes) for item in newest.iterate_contributions()} == {2}
     script.settle_rounds()
-    assert script.state.final_round == 4 and not list_violations(script, None)
+    assert script.state.final_round == 12 and not list_violations(script, None)
 
 
 def select_rate(script, capacities, host_count=20):

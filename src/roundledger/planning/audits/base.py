@@ -11,6 +11,7 @@ from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import AuditPhase, Integers
 from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.transition import Outcome
+from roundledger.planning.audits.elapsed_time import ElapsedTime
 from roundledger.planning.audits.throughput import AuditThroughput
 from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api.participation import Presence
@@ -68,6 +69,7 @@ class AuditPlanner(ABC):
     def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
         # Why the latest plan lacks an entry that is due.
         self.blocker: Blocker | None = None
+        self.elapsed_time = ElapsedTime()
         self._state = state
         self._get_beacon_value = partial(compute_beacon_value, state, beacons)
         # By the index of each live auditor: the capacity that each of its clones declares.

@@ -35,6 +35,7 @@ from roundledger.planning.audits.base import (
 )
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.idle_work import IdleWork
+from roundledger.planning.audits.repeat_limit import limit_repeat_ppm
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import (
@@ -118,8 +119,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
-        if self._tracker.repeat_ppm != pool.repeat_ppm:
-            yield SetRepeatRate(RepeatRate(repeat_ppm=self._tracker.repeat_ppm))
+        if (repeat_ppm := limit_repeat_ppm(state, self._tracker.repeat_ppm)) != pool.repeat_ppm:
+            yield SetRepeatRate(RepeatRate(repeat_ppm=repeat_ppm))
         for index in iterate_due_probations(state, time_ms):
             yield StartProbation(ProbationTarget(participant_index=index))
         if equivocation := find_overdue_suspicion(state, time_ms):

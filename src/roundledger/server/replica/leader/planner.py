@@ -143,7 +143,10 @@ class Planner:
     def advance_clock(self, now_ms: int) -> Blocker | None:
         """Return why ledger time stands still from now on, if it does."""
         self.clock.round_ms = self._state.policy.round_ms  # The owner can amend it.
+        uncounted_ms = self.clock.uncounted_ms.total()
         self.clock.advance(now_ms)
+        if gap_ms := self.clock.uncounted_ms.total() - uncounted_ms:
+            self._audits.elapsed_time.record_gap(self.clock.time_ms, gap_ms)
         if blocker := self._check_group_quorums(now_ms):
             # Nobody can upload, or download the weights for a challenge.
             self.clock.stop("a group of aggregators had no quorum")
