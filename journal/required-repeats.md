@@ -53,5 +53,8 @@ A deferred repeat no longer makes its auditor unavailable for duplicates; at a s
 Three limits came from reading the other targets, not from a failure. An operator counts for a quarter of the audits, because with few operators the repeats fall to the referee. The added repeats share the replicas' budget of 250 audits per second
 with the spares, so a fleet of thousands in short rounds does no more work than before. And a key counts only up to its cap, so 30 keys that withhold their capacity remove at most an eighth of it.
 
+**What failed.** In a run at full size, a group outage stopped ledger time for 3.5 minutes while the auditors kept passing. Speeds were measured in ledger time, so the capacity seemed to double. The share went from 15% to 100%,
+stayed there for four rounds, and two rounds became final 80 and 160 s late. Samples now include the time that the leader did not count. A new leader does not know the gaps before its term, so the share also rises slowly and falls at once.
+
 **Not built.** Required repeats by share need the share of each draw in the ledger. Separate weights for repeats would lower the chance of a second partner from 12% to about 6%, which is an estimated 0.025 fakes.
 Skipping the spare of a contribution that has had a duplicate would free a quarter of the spares, but a partner can attract the duplicate by answering late.
