@@ -115,7 +115,7 @@ async def run_servers(directory: RunDirectory, machine: str) -> None:
         sys.exit(f"the run has no node on machine {machine!r}")
     pids = {name: process.pid for name, process in processes.items()}
     # A replacement machine writes its own file, because its counters start again.
-    usage_path = directory.logs_path / f"servers-{machine}-{time.time():.0f}.usage"
+    usage_path = directory.logs_path / f"servers-{machine}+{time.time():.0f}.usage"
     async with TaskScope() as scope:
         scope.create_task(record_usage(usage_path, pids.copy))
         await next(asyncio.as_completed([item.wait_for_exit() for item in processes.values()]))

@@ -2,7 +2,7 @@
 
 ## Question
 
-At full size the servers used 729 core-seconds per round, where a slice on one machine predicted 465
+At full size the servers used 676 core-seconds per round, where a slice on one machine predicted 465
 ([where the time goes](where-the-time-goes.md)). They spent as long in the kernel as in user code. One machine cannot show why,
 because its nodes share one page cache, one loopback interface and idle cores.
 

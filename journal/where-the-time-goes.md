@@ -127,7 +127,7 @@ Nine rounds were final after **1,172 s, against a limit of 1,170 s**, with that 
 
 | Per round, all servers | Before | After | Target | Limit |
 |---|---|---|---|---|
-| CPU of the nodes, core-seconds | 810 | 729: aggregators 602, replicas 122 | 400: **missed** | 73 |
+| CPU of the nodes, core-seconds | 810 | 676: aggregators 569, replicas 102. First reported as 729, because the benchmark counted the restarted machine twice | 400: **missed** | 73 |
 | Log entries | 1,300 | 570 | | |
 | Downloads that servers send to hosts | 11.8 GB | 0.07 GB | 0.59 | 0 |
 | Written to disk; read from it | 52 GB; 46 GB | 48 GB; 37 GB | | 35 GB; 0 |
@@ -154,3 +154,35 @@ No host ran out of memory. That also removed the fault behind the audit that hel
 
 Both runs above had 48 cores, and neither was replayed. Do 24 cores with 4 GiB each carry fourteen rounds at goodput 0.98, with a destroyed server, a conviction and a late
 joiner, and does the export replay? The disks still need 24 machines, so each has one core. [A quarter of this](kernel-time-on-small-servers.md) ran first.
+
+Commit 3ffca99a. The leader's machine was destroyed in round 5, and an empty one started two minutes later. Other tenants took 6% of the servers' cycles.
+
+**No: goodput was 0.846.** Fourteen rounds took 2,028 s against a limit of 1,620 s. No round lost more than two slots, all 16 stripes were right, and the export of
+twelve rounds replayed from its sums (80 s for 6.2 GB, then 77 s on eight cores). Three faults cost the time:
+
+1. **The replacement ran out of memory at every start.** Both of its stripes copied a state and allocated a sum at once: 3.6 GB, against a steady 2.5.
+2. **A second member of that group ran out of memory after the rollback,** with 900 MB more within 3 s. The group then had no majority, and the benchmark restarts no node. The run stood
+   for 220 s, until both were started by hand. The first death had gone unnoticed for seven minutes.
+3. **That outage doubled the measured audit capacity,** because auditors kept working while ledger time stood still. The leader raised the required repeats from 15% to 100% for four
+   rounds, and three rounds became final 80 to 170 s late.
+
+The fixes are in [aggregator CPU time](aggregator-cpu-time.md) and [required repeats](required-repeats.md). They have not run at this size.
+
+| Phase ends, seconds after the previous seal | Half | 90% | Last | On 48 cores (half; last) | Limit (half; last) |
+|---|---|---|---|---|---|
+| An aggregator has its results | 1.5 | 2.2 | 3.0 | 1.2; 1.7 | 0.64 |
+| Commit | | | 3.1 | 1.65 | 0.65 |
+| A host has verified weights | 3.8 | 4.9 | 5.5 | 3.4; 6.4 | 2.2; 2.8 |
+| Its update is accepted | 55.0 | 77.6 | 89.2 | 48.2; 87.8 | 42.0; 89.9 |
+| The update has its first pass | 84 | 113 | 161 | 76; 113 | 74; about 110 |
+
+Before the fault, rounds 2 to 4 committed 2.0 s after their seal, and the median turnaround was 3.1 to 3.6 s. The later rounds, which set these medians, waited for the group with two members.
+
+| Per round, all servers | On 48 cores | Now | Target | Limit |
+|---|---|---|---|---|
+| CPU of the nodes, core-seconds | 676 | 504: aggregators 439, replicas 61. Rounds 2 to 4, before any sum is archived: 409 | 400: **missed** | 73 |
+| Memory per parameter and copy, with the process's fixed part | 18 to 19 bytes | 17 to 18; over 25 in the two deaths | 16: **missed** | 12 |
+| Summing four rounds again | 19 s | 30 s | 12: **missed** | 6 |
+| A late joiner at 100 Mbit/s | 188 s | 189 s | 210 | |
+
+The machines were idle for half of the time. Fewer stolen cycles explain an unknown part of the lower CPU time.

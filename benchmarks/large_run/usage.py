@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 SAMPLE_INTERVAL_SECONDS = 0.2
 # Listing a node's children reads every process of the machine.
@@ -69,14 +70,30 @@ async def record_usage(path: Path, get_pids: Callable[[], Mapping[str, int]] = d
 
 
 def read_usage(directory: Path, prefix: str) -> dict[str, list[Sample]]:
-    """Return the samples of the files `PREFIX-MACHINE.usage`, by machine."""
-    decoder = msgspec.json.Decoder(Sample)
-    return {
-        path.stem.removeprefix(f"{prefix}-"): decoder.decode_lines(
-            path.read_bytes().rpartition(b"\n")[0]
+    """Return the samples of the files `PREFIX-MACHINE[+START].usage`, by machine.
+
+    The counters of a machine's later start continue from those of its previous one.
+    """
+    decoder, machines = msgspec.json.Decoder(Sample), dict[str, list[Sample]]()
+    for path in sorted(directory.glob(f"{prefix}-*.usage")):
+        samples = decoder.decode_lines(path.read_bytes().rpartition(b"\n")[0])
+        earlier = machines.setdefault(path.stem.removeprefix(f"{prefix}-").partition("+")[0], [])
+        earlier += (
+            [_continue_sample(i, samples[0], earlier[-1]) for i in samples] if earlier else samples
         )
-        for path in sorted(directory.glob(f"{prefix}-*.usage"))
-    }
+    return machines
+
+
+def _continue_sample(sample: Sample, first: Sample, previous: Sample) -> Sample:
+    def add_growth(field: str) -> dict[str, float]:
+        totals = Counter[str](getattr(previous, field))
+        totals.update(getattr(sample, field))
+        totals.subtract(getattr(first, field))
+        return totals
+
+    return replace(
+        sample, counters=add_growth("counters"), node_cpu_seconds=add_growth("node_cpu_seconds")
+    )
 
 
 def compute_rates(
