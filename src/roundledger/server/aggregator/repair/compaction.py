@@ -30,6 +30,8 @@ from roundledger.training.aggregation import StripeSum
 # A read verifies whole records, so this bounds the extra bytes that a range costs.
 COMPACTED_RECORD_BYTES = 256 * 1024
 
+_AddBatch = Callable[[StripeSum, list[memoryview]], None]
+
 
 class LostUpdatesError(UnavailableError):
     """Neither this disk, the archive nor a reachable member has some updates."""
@@ -129,7 +131,7 @@ class _Compaction:
         await asyncio.to_thread(disk.delete_file, name)
         with await asyncio.to_thread(SegmentFile, disk, name, create=True) as segment:
             await self._process_batches(
-                lambda payloads: extents.extend(self._append_batch(segment, payloads))
+                lambda total, payloads: extents.extend(self._append_batch(segment, total, payloads))
             )
             await asyncio.to_thread(segment.append, [build_trailer(self._commit)])
             await asyncio.to_thread(segment.sync)
@@ -137,8 +139,9 @@ class _Compaction:
 
     async def add_updates(self) -> StripeSum:
         add_payloads = self._store.stripe.add_unverified_payloads
-        await self._process_batches(lambda payloads: add_payloads(self._sum, b"".join(payloads)))
-        return self._sum
+        return await self._process_batches(
+            lambda total, payloads: add_payloads(total, b"".join(payloads))
+        )
 
     async def list_lost(self, update_indexes: list[int]) -> list[int]:
         lost_indexes = set(update_indexes)
@@ -150,18 +153,27 @@ class _Compaction:
             raise self._outage
         return sorted(lost_indexes)
 
-    async def _process_batches(self, add_batch: Callable[[list[memoryview]], None]) -> None:
+    async def _process_batches(self, add_batch: _AddBatch) -> StripeSum:
         """`add_batch` runs on a thread, and adds the payloads to the sum."""
-        lost_indexes: list[int] = []
         stripe = self._store.stripe
         self._sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
+        try:
+            await self._add_batches(add_batch)
+            return self._sum
+        finally:
+            del self._sum  # An error's traceback refers to this object, long after its permit.
+
+    async def _add_batches(self, add_batch: _AddBatch) -> None:
+        lost_indexes: list[int] = []
         for indexes in self._store.stripe.split_batches(range(self._commit.update_count)):
             payloads = await self._obtain_payloads(indexes)
             if self.parity:
                 await asyncio.to_thread(xor_payloads, self.parity, payloads.values())
             lost_indexes += [index for index in indexes if index not in payloads]
             if not lost_indexes:
-                await asyncio.to_thread(add_batch, [payloads[index] for index in indexes])
+                await asyncio.to_thread(
+                    add_batch, self._sum, [payloads[index] for index in indexes]
+                )
         if lost_indexes:
             raise self._outage or LostUpdatesError(lost_indexes)
         if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
@@ -169,12 +181,14 @@ class _Compaction:
                 f"these updates of round {self._commit.round_number} have another sum"
             )
 
-    def _append_batch(self, segment: SegmentFile, payloads: list[memoryview]) -> list[Extent]:
+    def _append_batch(
+        self, segment: SegmentFile, total: StripeSum, payloads: list[memoryview]
+    ) -> list[Extent]:
         """The checksums precede the sum, for the reason given in `store.verified`."""
         data = b"".join(payloads)
         records = split_buffer(data, COMPACTED_RECORD_BYTES)
         checksums = [compute_checksum([record]) for record in records]
-        self._store.stripe.add_unverified_payloads(self._sum, data)
+        self._store.stripe.add_unverified_payloads(total, data)
         return list(map(Extent, segment.append(records, checksums), map(len, records)))
 
     async def _obtain_payloads(self, indexes: Sequence[int]) -> dict[int, memoryview]:

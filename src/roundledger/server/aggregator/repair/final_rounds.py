@@ -285,11 +285,8 @@ class FinalRoundRepairer:
         """Store the round's updates, or else the sum that has replaced them elsewhere."""
         store, peers = self._store, self._peers
         is_pruned = bool(known) and all(index.location in PRUNED_LOCATIONS for index in known)
-        if is_pruned and (
-            stripe_sum := await store.backups.find_sum(commit)
-            or await find_sum(store, peers, commit)
-        ):
-            return await write_sum(store, commit, stripe_sum)
+        if is_pruned and (copied := await self._copy_sum(commit, uses_backup=True)):
+            return copied
         try:
             failure = self.failures.get(commit.round_number)
             if store.archive and failure and isinstance(failure.error, LostUpdatesError):
@@ -299,15 +296,22 @@ class FinalRoundRepairer:
             # Adopting the sum would delete the remaining updates, which retention may keep.
             is_partial = len(error.update_indexes) < commit.update_count
             needs_index = is_partial and bool(store.stripe.settings.archive_sums)
-            if not is_pruned and (
-                stripe_sum := await find_sum(store, peers, commit, needs_index=needs_index)
-            ):
-                return await write_sum(store, commit, stripe_sum)
+            if not is_pruned and (copied := await self._copy_sum(commit, needs_index=needs_index)):
+                return copied
             raise
         name = store.history.format_name(commit.round_number, Location.COMPACTED)
         # Every compacted file of a round has the same layout, so an old index stays valid.
         await asyncio.to_thread(store.disk.rename_file, temporary_name, name)
         return FinalIndex(commit, Location.COMPACTED, extents)
+
+    async def _copy_sum(
+        self, commit: StripeCommit, *, uses_backup: bool = False, needs_index: bool = False
+    ) -> FinalIndex | None:
+        store, peers = self._store, self._peers
+        async with store.sum_budget.reserve_sum(store.stripe):
+            stripe_sum = await store.backups.find_sum(commit) if uses_backup else None
+            stripe_sum = stripe_sum or await find_sum(store, peers, commit, needs_index=needs_index)
+            return await write_sum(store, commit, stripe_sum) if stripe_sum else None
 
     async def _find_remote_index(
         self, commit: StripeCommit, stored: FinalIndex | None, known: list[FinalIndex]
