@@ -101,3 +101,17 @@ No single item exceeds a tenth of an aggregator's time. These were estimated fro
 | Replay only the moments of committed rounds | A tenth of a rollback | A second optimizer kernel |
 
 The seal to the commit and a rollback are bound by the same kernels: 11 ns per parameter for a result, and 3 more to decode a stored sum. With 150 million parameters per core, four rounds and the replay before them take an estimated 13 s on an idle core.
+
+## Memory while a member is replaced
+
+Two stripes of 75 million parameters, 250 hosts and 25 s rounds on four busy cores. One aggregator's disk was erased after 105 s, and a later round was rolled back. Each version ran once.
+
+| Version | The replacement's peak until it reached the head, GB |
+|---|---|
+| The head's state is downloaded into its own arrays, one large stripe at a time | 4.3 |
+| Also: a snapshot precedes the step, a final snapshot is copied between files, and backups and compaction share one budget for sums | 3.3 |
+
+Its peers peaked at 3.1 to 3.2 GB, because a step copies a state that a download has pinned. One reached 3.7 GB when such a copy coincided with the rollback.
+
+**Not solved:** the rollback reached the replacement before it had a final snapshot, and it peaked at 5.1 GB. It replayed from the initial state with several sums allocated, and then downloaded the head beside its older state.
+The budget also omits the replays that rebuild an old delta or state, and a mirror's copy of the weights.

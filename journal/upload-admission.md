@@ -37,8 +37,8 @@
 - **Sixteen relay connections per node starved the uploads,** which have a longer round trip. One member's outgoing link then idled for 2 s and had to send alone for 9 s.
 - **The duplicates that remained came from small calls.** They waited behind 300 kB in the kernel, timed out, and started adoptions.
 - **Any wait for a turn counted as congestion,** so the turns could sustain themselves on a fast link. Now only a queue that lasts does, and fast writes raise the rate of turns.
-- **Hosts left a member that had once been slow,** so three of five links sent all deltas at 80%. They now keep one that answered their offer. The case was not run again.
-- **Omitting pings on busy connections** broke nodes whose silence timeouts differ, for 0.5% of a link. Dropped.
+- **Hosts left a member that had once been slow,** so three of five links sent all deltas at 80%. They now keep one that answered their offer, which did not change the result at 80%.
+- **Omitting pings on busy connections** broke nodes whose silence timeouts differ, for 0.5% of a link. Dropped here; [later](aggregator-cpu-time.md) a ping was omitted only within 1.5 s of another frame.
 
 ## What limits 80% and 200%
 
@@ -51,3 +51,7 @@ Headers and acknowledgements take 6.5% of a link. Consensus, ledger feeds, probe
 | 200% | 2.0 s | 12.1 s | 14.1 s | 71% of the links' nominal capacity, at 1.2 times the bytes |
 
 The rest is the tail: the last updates leave one member four times while other links idle. Forwarding by idle members, or exchanging partial sums, would remove it. Neither was built.
+
+A later run of each case, after admission [stopped counting short waits](aggregator-cpu-time.md) as congestion, gave the same results: 180 of 180 at 50%, 192 of 288 at 80%, and 156 of four rounds' 160 slots at 200%.
+At 80% the pause took about 10 s instead of 4.5 s. Only the three members that had derived the delta served it, while they also finished their relays to the other two.
+Those two could fetch and serve the delta first. That was not built.
