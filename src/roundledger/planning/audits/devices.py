@@ -7,6 +7,7 @@ import numpy as np
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import MISSING, Floats, Integers, Mask
 from roundledger.ledger.table.storage import read_column
+from roundledger.planning.audits.elapsed_time import ElapsedTime
 from roundledger.planning.audits.weights import Devices
 from roundledger.planning.samples import SampleWindows
 from roundledger.protocol.entries import Accept, Command, RecordPasses
@@ -21,8 +22,10 @@ MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
 class DeviceEstimator:
     """Arguments named `auditors` are participant rows."""
 
-    def __init__(self, state: LedgerState) -> None:
+    def __init__(self, state: LedgerState, elapsed_time: ElapsedTime | None = None) -> None:
         self._state = state
+        # Every sample includes the time in which ledger time stood still.
+        self._elapsed_time = elapsed_time or ElapsedTime()
         self._latencies_ms = SampleWindows(LATENCY_COUNT)
         self._pass_times_ms = SampleWindows(LATENCY_COUNT)
         # The newest round's number, and the work factor of each participant row's slot in it.
@@ -38,18 +41,22 @@ class DeviceEstimator:
                     is_timed = items["round_number"] == round_.round_number
                     timed = items[is_timed & (items["host"] == items["executor"])]
                     factors = timed["work_factor"].astype(np.int64)
-                    latencies_ms = (state.time_ms - round_.opened_ms) // factors
+                    starts_ms = np.full(len(timed), round_.opened_ms)
+                    latencies_ms = self._elapsed_time.measure_since(starts_ms, state.time_ms)
+                    latencies_ms //= factors
                     self._latencies_ms.add_samples(timed["host"].astype(np.int64), latencies_ms)
             case RecordPasses(passes):
                 auditors = table.find_participants(map(attrgetter("body.auditor_index"), passes))
                 is_timed = auditors != MISSING
                 is_timed &= table.participants["answer_ms"][auditors] == state.time_ms
                 auditors = auditors[is_timed]
-                latencies_ms = table.participants["latency_ms"][auditors]
+                starts_ms = state.time_ms - table.participants["latency_ms"][auditors]
+                latencies_ms = self._elapsed_time.measure_since(starts_ms, state.time_ms)
                 if state.level_reports:
                     latencies_ms //= self._list_passed_factors(command, is_timed, auditors)
                 self._latencies_ms.add_samples(auditors, latencies_ms)
-                self._pass_times_ms.add_samples(auditors, np.full(len(auditors), state.time_ms))
+                real_ms = state.time_ms + self._elapsed_time.uncounted_ms
+                self._pass_times_ms.add_samples(auditors, np.full(len(auditors), real_ms))
 
     def select_measured(self, auditors: Integers) -> Mask:
         return self._latencies_ms.count_samples(auditors) > 0
@@ -76,7 +83,8 @@ class DeviceEstimator:
     def compute_pass_rates(self, auditors: Integers, time_ms: int) -> Floats:
         """Return the recent passes per round length."""
         counts = self._pass_times_ms.count_samples(auditors)
-        spans_ms = np.maximum(1, time_ms - self._pass_times_ms.get_oldest(auditors))
+        real_ms = time_ms + self._elapsed_time.uncounted_ms
+        spans_ms = np.maximum(1, real_ms - self._pass_times_ms.get_oldest(auditors))
         return counts * self._state.policy.round_ms / spans_ms
 
     def _list_passed_factors(
