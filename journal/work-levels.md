@@ -71,6 +71,7 @@ Levels take the idle time from which repeats and spare audits come. `benchmarks.
 | **Every key, and the lower slots first to those that would need over 2.5 rounds of idle time for an upper one** | About 6%, 12% | **0.06** |
 
 The first rule looked natural, and left the 40% of slow keys idle. With 1.2 rounds instead of 2.5, 25% of the upper passes had no second auditor. At 30:1 and 0.68, 0.06 fakes became final too.
+Those colluders faked lower slots. With upper ones, at the sizes that `init` chooses (0.46 and 0.84), they finalize 0.13 at 10:1 and 0.06 at 30:1.
 
 ## On real processes
 

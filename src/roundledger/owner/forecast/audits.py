@@ -116,7 +116,8 @@ def forecast_audits(
     measured_rounds = range(warm_up_count + 1, last_round + 1)
     pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms) / slowdown
     limits = model.pace_limits.most_common(1) if pace < MIN_FULL_PACE else []
-    repeat_ppm = fmean(round_.repeat_ppm for round_ in rounds)
+    # The rate rises over the first rounds.
+    repeat_ppm = fmean(round_.repeat_ppm for round_ in trace[-(round_count // 2 + 1) :])
     return AuditForecast(
         pace=pace,
         pace_limit=limits[0][0] if limits else None,
