@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
+from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.table.layout import RowSet
 from roundledger.planning.audits.repeats import compute_optional_rate, select_repeat_ppm
 from roundledger.planning.audits.spares import SpareQueue
@@ -72,6 +73,27 @@ def test_rate_falls_at_once_when_required_audits_are_late():
         script.run_rounds()
     script.run_planner()
     assert script.open_round().audits.policy.repeat_ppm == BASE_PPM
+
+
+@pytest.mark.parametrize("counts_gaps", [True, False])
+def test_passes_while_ledger_time_stands_still_show_no_higher_speed(counts_gaps):
+    """Each host takes 0.9 rounds for its slot, and each auditor 0.8 for an audit."""
+    script = create_script()
+    for round_number in range(1, 6):
+        script.open_round()
+        script.time_ms += 900
+        script.accept_hosts()
+        script.run_planner()
+        if round_number != 3:
+            script.time_ms += 800
+        elif counts_gaps:
+            script.planner.elapsed_time.record_gap(script.time_ms, 800)
+        for index, tasks in group_audit_tasks(script.state).items():
+            for task in tasks:
+                if audit := script.state.audits.pending.get(task.contribution_id):
+                    script.pass_audit(audit, index)
+        script.close_round()
+    assert (script.state.audits.pool.repeat_ppm > BASE_PPM) != counts_gaps
 
 
 def test_idle_auditors_pass_every_contribution_twice():

@@ -69,7 +69,7 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
 class AcceptanceDrawPlanner(AuditPlanner):
     def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
         super().__init__(state, beacons)
-        estimator, live_indexes = DeviceEstimator(state), self._capacities.keys()
+        estimator, live_indexes = DeviceEstimator(state, self.elapsed_time), self._capacities.keys()
         self._generator = DrawGenerator(state, self._get_beacon_value)
         self._tracker = AuditorTracker(state, estimator, live_indexes)
         self._idle_work = IdleWork(state, self._generator, estimator, live_indexes)
