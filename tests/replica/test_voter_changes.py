@@ -15,7 +15,7 @@ from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentReques
 from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.orders import Order, Pause
+from roundledger.protocol.orders import Order, Pause, Withdraw
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.node_table import write_node_set
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES
@@ -24,12 +24,14 @@ from roundledger.verify.certificates import verify_certificate
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.nodes import build_addition, build_removal, build_voter_change
+from tests.support.related_runs import build_successor
 from tests.support.runs import build_test_run, derive_key
 
 
 class ChangingCluster(SimulatedCluster):
-    def __init__(self):
-        super().__init__(SimulatedLoop(0), build_test_run(PolicyV2(round_ms=1_000, window_ms=0)))
+    def __init__(self, loop=None, keyed_run=None):
+        keyed_run = keyed_run or build_test_run(PolicyV2(round_ms=1_000, window_ms=0))
+        super().__init__(loop or SimulatedLoop(0), keyed_run)
         self.replica_settings = ReplicaSettings(
             snapshot_interval_entries=8,
             log=LogSettings(suspend_timeout_ms=5_000, scrub_interval_ms=100),
@@ -216,3 +218,28 @@ async def test_certificate_of_former_voters_is_no_error(cluster):
     cosigned = Cosigned(forged, tuple(map(Cosignature, (0, 1), (i.signature for i in signatures))))
     reply = await cluster.session.call_replica(PRESENT_CERTIFICATE, PresentRequest(cosigned))
     assert not reply.is_contradicted
+
+
+@simulate
+async def test_descendant_logs_a_withdrawal_after_its_parent_has_replaced_every_replica(parent):
+    finalization = (await parent.finalize_round()).finalization
+    await parent.issue_action(Pause())
+    urls = {f"https://replica-{index}.invalid": f"replica-{index}" for index in range(5)}
+    keyed_run = build_successor(parent.keyed_run, finalization, list(urls)[:3])
+    child = ChangingCluster(parent.loop, keyed_run)
+    child.related_nodes = {url: (parent.network, name) for url, name in urls.items()}
+    child.start_nodes()
+    for name in "replica-3", "replica-4":
+        await parent.add_voter(name)
+    await asyncio.sleep(3)
+    for name in "replica-0", "replica-1", "replica-2":
+        await parent.changer.remove_node(name)
+    # The next leader has never asked the parent.
+    child.kill_process(f"replica-{child.find_leader().log.replica_index}")
+    await parent.issue_action(withdrawal := Withdraw(1, None, "wrong data", None, None))
+    await child.wait_for_state(
+        lambda state: (
+            (status := state.related.ancestors[0].status) and withdrawal in status.withdrawals
+        ),
+        timeout_ms=30_000,
+    )
