@@ -20,6 +20,9 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [What grew in a long run](endurance.md)
 - [Faults on separate machines](separate-machines.md)
 - [Sizing the servers](sizing-the-servers.md)
+- [Where an aggregator's CPU time goes](aggregator-cpu-time.md)
+- [The cost of a poll and a pass](cost-of-a-request.md)
+- [The fixed cost of a replica](fixed-cost-of-a-replica.md)
 
 ### The ledger
 
@@ -33,6 +36,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [How the leader drives rounds](leader-planning.md)
 - [Rounds with far fewer contributions than usual](thin-rounds.md)
 - [Changing the local steps of a running run](amended-training.md)
+- [Two work levels](work-levels.md)
+- [Adding a dataset to a running run](added-data.md)
 
 ### Audits, disputes and rollbacks
 
@@ -62,6 +67,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Defending against a backdoor](backdoor-defences.md)
 - [Ranking outliers across screens](screen-scores.md)
 - [Verdicts of ancestors and successors](verdicts-of-related-runs.md)
+- [Idle capacity against collusion](required-repeats.md)
 
 ### Replicas
 
@@ -92,7 +98,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Summing rounds again](resumming.md)
 - [Adding missed deltas in a few passes](batched-catch-up.md)
 - [Slow and replaced aggregators](slow-aggregators.md)
-- [Moving a stripe's copy between aggregators: a design, not built](moving-stripe-copies.md)
+- [Moving a stripe's copy between aggregators](moving-stripe-copies.md)
 - [A short disk only delays rounds](disk-reservation.md)
 - [When the archive's copy counts](archive-durability.md)
 - [Archive compact sums instead of updates](compact-sums.md)
@@ -150,6 +156,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Export and offline replay](offline-replay.md)
 - [Parallel replay](parallel-replay.md)
 - [The index of an export](export-index.md)
+- [Sign-up links, names and what a successor inherits](sign-up.md)
 
 ### Tests and reviews
 
@@ -285,6 +292,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Several short clock steps ended the wait for the archive](archive-clock-steps.md)
 - [Which errors of the archive mean a loss](archive-error-classes.md)
 - [One bad object, or a rate limit, stopped the archive's repair](archive-object-losses.md)
+- [One member uploads each object after an outage of the archive](archive-takeovers.md)
 - [The archive lost two missed fakes](archived-round-backups.md)
 - [The archive lost a missed fake](archived-round-parities.md)
 - [Backups that could not be evicted stopped the run](blocked-evictions.md)
@@ -381,6 +389,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A failed mount at the first upgraded start began a second ledger](failed-mount-at-an-upgrade.md)
 - [A recovery acknowledged records whose only sync had failed](failed-write-back.md)
 - [A replica called intact log entries damaged](false-report-of-a-damaged-entry.md)
+- [Handovers and suspensions under overload](handovers-under-overload.md)
 - [A replica whose reads hung kept its volunteers](hanging-log-read.md)
 - [An I/O error in the history ended a replica at its start](history-errors-at-start.md)
 - [Records that moved to another index](history-record-positions.md)
