@@ -90,7 +90,7 @@ def amend_timing(
 def amend_training(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
-    """Apply local_steps of run.toml to rounds that have not opened."""
+    """Apply local_steps and upper_step_factor of run.toml to rounds that have not opened."""
     _apply_run_file(directory, "training", output, as_json)
 
 
