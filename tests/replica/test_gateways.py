@@ -98,6 +98,15 @@ def test_count_follows_the_run_and_the_load(host_count, connection_count, core_s
     assert sizing.compute_needed_count(NodeRole.REPLICA, *load) == expected
 
 
+def test_only_an_aggregator_starts_a_gateway_for_the_bursts_of_a_smaller_fleet():
+    counts = [
+        sizing.compute_needed_count(role, host_count, 0, [], seal_when_complete=True)
+        for role in (NodeRole.AGGREGATOR, NodeRole.REPLICA)
+        for host_count in (100, 600)
+    ]
+    assert counts == [0, 1, 0, 0]
+
+
 @simulate_gateways
 async def test_polls_and_passes_are_not_relayed(cluster, name):
     await cluster.commit_round()

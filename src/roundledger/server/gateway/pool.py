@@ -156,6 +156,7 @@ class GatewayPool:
             max(state.policy.start_host_count, len(state.active_hosts), len(state.active_auditors)),
             self._server.count_connections() + sum(child.connection_count for child in children),
             [child.compute_core_share() for child in children],
+            seal_when_complete=state.policy.seal_when_complete,
         )
         return min(count, self._max_count)
 

@@ -6,6 +6,8 @@ from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.rpc import NodeRole
 
 MIN_CLIENT_COUNT = 2_000
+# Rounds that seal when complete last as long as the aggregators need for their uploads.
+MIN_BURST_HOST_COUNT = 500
 HOSTS_PER_GATEWAY = {NodeRole.REPLICA: 6_000, NodeRole.AGGREGATOR: 12_000}
 # An aggregator would spend more on the second copy of a larger upload than it saves.
 MAX_UPLOAD_BYTES = 256 * 1024
@@ -29,11 +31,17 @@ def compute_max_count(core_count: int, memory_bytes: int) -> int:
 
 
 def compute_needed_count(
-    role: NodeRole, host_count: int, connection_count: int, core_shares: Sequence[float]
+    role: NodeRole,
+    host_count: int,
+    connection_count: int,
+    core_shares: Sequence[float],
+    *,
+    seal_when_complete: bool = False,
 ) -> int:
     """`core_shares` has the recent use of a core by each gateway, or 0 while it starts."""
     if max(host_count, connection_count) < MIN_CLIENT_COUNT:
-        return 0
+        is_aggregator = role is NodeRole.AGGREGATOR
+        return int(is_aggregator and seal_when_complete and host_count >= MIN_BURST_HOST_COUNT)
     are_all_busy = min(core_shares, default=0) > BUSY_CORE_SHARE
     return 1 + max(
         host_count // HOSTS_PER_GATEWAY[role],
