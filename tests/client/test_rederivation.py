@@ -22,8 +22,7 @@ def test_host_loads_the_new_lineage_before_the_next_round_opens():
 
     def record_download(source, target, endpoint, request, reply):
         if source == "participant-1" and endpoint in (GET_DELTA, GET_WEIGHTS):
-            started = cluster.list_events(SlotStarted, 1)
-            opened_round = started[-1].slot.round_number if started else 0
+            opened_round = cluster.list_events(SlotStarted, 1)[-1].slot.round_number
             downloads.append((opened_round, request.round_number))
 
     async def run_scenario():
@@ -36,6 +35,5 @@ def test_host_loads_the_new_lineage_before_the_next_round_opens():
     state = cluster.loop.run(run_scenario())
     assert (list(get_convictions(state)), state.epoch) == ([0], 1)
     assert len(cluster.list_events(HeaderSigned, 1)) == 3
-    assert downloads[0] == (0, 0), "the initial weights precede round 1"
     assert (2, 1) in downloads
     assert (3, 1) not in downloads

@@ -97,7 +97,7 @@ class Host:
         self._hedging = UploadHedging()
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
-        self._prefetch: tuple[CommittedRound | None, asyncio.Task[None]] | None = None
+        self._prefetch: tuple[CommittedRound, asyncio.Task[None]] | None = None
         # The base of the latest job or prefetch. None while this host is behind the rounds, when a
         # delta attached to its duties would only delay them and the download in progress.
         self.held_weights_digest: Digest | None = None
@@ -107,14 +107,8 @@ class Host:
         self._deadline_ms = None if remaining_ms is None else get_monotonic_ms() + remaining_ms
         self._duties = replace(duties, deltas=())
         self._reconcile_jobs(duties)
-        if not self._context.settings.is_host:
-            return
-        commit = duties.head_commit
-        if not (self._prefetch or commit or duties.assignment or duties.final_round):
-            self._prefetch = None, self._scope.create_task(self._prefetch_weights(None))
-        elif not commit and duties.assignment and self._prefetch and not self._prefetch[0]:
-            self._prefetch[1].cancel()  # The slot's load continues it.
-        elif commit and not (self._prefetch and self._prefetch[0] == commit):
+        commit = duties.head_commit if self._context.settings.is_host else None
+        if commit and not (self._prefetch and self._prefetch[0] == commit):
             if self._prefetch:
                 self._prefetch[1].cancel()
             stripe_weights = [result.weights for result in commit.results]
@@ -122,15 +116,10 @@ class Host:
                 self.held_weights_digest = compute_merkle_root(stripe_weights)
             self._prefetch = commit, self._scope.create_task(self._prefetch_weights(commit))
 
-    async def _prefetch_weights(self, commit: CommittedRound | None) -> None:
-        """Load a new lineage, or else the initial weights, so that the next slot is on time."""
-        context, cache = self._context, self._context.resources.weights_cache
-        initial_digests = context.run.manifest.initial_checkpoint.stripe_weights
-        load = (
-            partial(cache.prefetch_commit, context.downloader, commit)
-            if commit
-            else partial(cache.load_weights, context.downloader, 0, initial_digests)
-        )
+    async def _prefetch_weights(self, commit: CommittedRound) -> None:
+        """Load a new lineage while computing on the old, so that the next slot is on time."""
+        context = self._context
+        load = partial(context.resources.weights_cache.prefetch_commit, context.downloader, commit)
         with suppress(RequestError, VerificationError):  # The next slot's load retries.
             await self._loads.load_in_background(load)
 
