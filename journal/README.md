@@ -23,6 +23,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Where an aggregator's CPU time goes](aggregator-cpu-time.md)
 - [The cost of a poll and a pass](cost-of-a-request.md)
 - [The fixed cost of a replica](fixed-cost-of-a-replica.md)
+- [Gateways for aggregators](aggregator-gateways.md)
 
 ### The ledger
 
@@ -68,6 +69,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Ranking outliers across screens](screen-scores.md)
 - [Verdicts of ancestors and successors](verdicts-of-related-runs.md)
 - [Idle capacity against collusion](required-repeats.md)
+- [Loading the initial weights before round 1 (failed attempt)](early-initial-weights.md)
 
 ### Replicas
 

@@ -7,7 +7,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
 from roundledger.protocol.closing import verify_closing
 from roundledger.protocol.cosignatures import verify_cosignatures
-from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
@@ -19,7 +19,7 @@ from roundledger.protocol.levels import RecordLevel
 from roundledger.protocol.manifest import Run, compute_run_id, verify_manifest
 from roundledger.protocol.probation import RequestTrial
 from roundledger.protocol.profiles import RecordProfile
-from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+from roundledger.protocol.signatures import PublicKey, Signed, hash_verification, verify_signature
 
 
 def get_public_key(state: LedgerState, participant_index: ParticipantIndex) -> PublicKey:
@@ -84,5 +84,4 @@ def hash_signature_check(
     state: LedgerState, signed: Signed[Any], signer_index: ParticipantIndex
 ) -> Digest:
     """Return a digest of all inputs of the check, so that equal digests have equal results."""
-    public_key = get_public_key(state, signer_index)
-    return hash_values("signature-check", state.run_id, signed.body.DOMAIN, signed, public_key)
+    return hash_verification(state.run_id, signed, get_public_key(state, signer_index))
