@@ -381,9 +381,11 @@ class LocalCluster:
             await asyncio.sleep(RESTART_INTERVAL_SECONDS)
             for node in self.nodes.values():
                 if node.process and (exit_status := node.process.get_exit_status()) is not None:
-                    if node.name in self.directory.read_nodes().removed_names:
-                        self.kill_nodes(node.name)
-                        continue
+                    # If the orders are unreadable, a removed node exits again and is checked then.
+                    with suppress(OSError, RoundledgerError):
+                        if node.name in self.directory.read_nodes().removed_names:
+                            self.kill_nodes(node.name)
+                            continue
                     logger.warning(
                         "restarting %s, which exited with status %d; see %s",
                         node.name,

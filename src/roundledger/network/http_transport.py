@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import importlib
 import re
 import time
 from collections.abc import Mapping
@@ -90,6 +91,8 @@ class HttpTransport:
         self._drain_tasks: set[asyncio.Task[Any]] = set()
 
     async def __aenter__(self) -> Self:
+        # Within the first call, this delay would look like a pause and restart its retry timeout.
+        importlib.import_module("roundledger.network.http_client")
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
