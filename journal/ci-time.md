@@ -24,3 +24,14 @@ Other tests shared the machine during its first two stages. The integration test
 compiles the kernels on one core.
 
 A Llama's `init` with one thread per core raised the load to 500 under 20 workers, and its tests timed out. It now sizes its threads to the model.
+
+## After the table and the new orders
+
+CI had grown to 1,236 s: installation 162, `make test` 336, the seeds 307 and the integration tests 431. The unit tests use 6,600 core-seconds and the
+seeds about 9,000, so with the integration tests 32 cores need over 700 s however the stages are arranged. The simulator's profile is flat: its event loop has 9%, and no other function 3%.
+
+| Change | Effect |
+|---|---|
+| The kernels compile in six processes | 28 s instead of 84, one run each |
+| The seeds run at idle priority beside both test stages | Not measured alone. On hyperthreads they still slow the tests |
+| The integration tests have their own environment, installed during `make test` | Takes 144 s off the critical path |
