@@ -95,6 +95,8 @@ and the referee repeated that execution until the round was final. At the new pr
 
 Six load tests side by side on 32 cores were no use for choosing: five cores saturate with 600 hosts, and the variants ranked differently in each scenario.
 
+With ten cores each, beside another load test, `wrong-value.toml` then scored 0.954 with a lag of 5.8, and `false-passes.toml` 0.927 with 5.5 (one seed each).
+
 **What limits it.** A conviction takes two executions, and each key about four checks. With `slow-referees.toml` (12 executions per round length, six keys at once) that is 15 to 20 round lengths of work in ten rounds, and the last conviction
 of a burst comes two round lengths after its first. When all 30 keys start at once, a recomputed round waits for the convictions, the recomputation and a new window, so its lag is at least 11.
 Letting a party's signed result confirm a conviction would halve the first cost. It was not built, because P8 rests on the second process.

@@ -35,12 +35,19 @@ Colluders gain in proportion to their share of the first audits, which is 2.5 / 
 The repeats stay although they cost 0.008 here. They hold a round, whereas a spare can be dropped, and in a fleet with speeds of 30:1 they reach every pass.
 With the cube of the share the rate was 0.145; with one or four spares per key and round, 0.176 and 0.158.
 
-Slower colluders get fewer spares on their passes, and fewer audits. The product of both, the chance that one fake becomes final while all 30 keys remain:
+Over 200 seeds, the fastest colluders now finalize 0.22 fakes per attack.
 
-| Their time for an audit, in rounds | 0.05 | 0.2 | 0.27 | 0.36 | 0.42 |
-|---|---|---|---|---|---|
-| Before | 0.037 | | 0.023 | 0.009 | |
-| Now | 0.017 | 0.018 | 0.018 | 0.013 | 0.003 |
+**The target is missed against slower colluders.** Their escape rate seemed as low, but it counted passes that a duplicate had overtaken, and a partner can answer a fake at once. The full attack with an audit time of 0.27 rounds finalized 0.79 over 200 seeds.
+Without the duplicated passes, this is the chance that one fake becomes final while all 30 keys remain:
+
+| Their time for an audit, in rounds | 0.05 | 0.2 | 0.27 | 0.36 |
+|---|---|---|---|---|
+| Uniform spares, from hosts of up to 0.55, as before | 0.041 | 0.050 | 0.046 | 0.045 |
+| From hosts of up to 0.75 | 0.033 | 0.039 | 0.040 | 0.044 |
+| By the share | 0.023 | 0.035 | 0.035 | 0.040 |
+| **By its square** | **0.017** | **0.022** | **0.037** | **0.037** |
+
+So the weakness is older than this change, which gains a fifth against such colluders. No order helps much: without 30 very fast keys, the fleet has time for only about 0.65 second executions per contribution. A lower result needs less work per host, or fewer duplicates.
 
 A key's share is its recent peak at any draw. The first version read the share of the round's allocation, which a key could zero by being offline at each opening.
 

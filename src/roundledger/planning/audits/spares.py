@@ -15,7 +15,7 @@ from roundledger.planning.samples import extend_array
 
 # A key's peak share falls by this factor per round, so that it cannot shed a share after a draw.
 PEAK_SHARE_DECAY = 0.95
-# With this power of the share as its weight, no speed of the colluders is better than another.
+# Of the powers 0 to 2 of the share, this one gives the least to colluders of any measured speed.
 SHARE_EXPONENT = 2
 
 
