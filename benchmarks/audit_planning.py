@@ -18,7 +18,7 @@ from roundledger.ledger.state import decode_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.owner.forecast import simulation
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings
+from roundledger.owner.setup.settings import AuditSettings, RoundSettings, RunSettings
 from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.draws import DrawAudits
 

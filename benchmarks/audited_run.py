@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
@@ -15,8 +15,8 @@ from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.state import LedgerState
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.sequential import compute_checkpoints

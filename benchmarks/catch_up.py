@@ -23,9 +23,14 @@ from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.snapshots import hash_encoded_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.network.runtime import tune_garbage_collector
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings, TrainingSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    AuditSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol import entries
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY, Presence

@@ -13,7 +13,7 @@ from benchmarks.codec_quality import PAIRINGS
 from benchmarks.collusion import CollusionModel
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import AuditSettings
+from roundledger.owner.setup.settings import AuditSettings
 
 MAX_ROUND_COUNT = 400
 # The share of the model's best-effort audits that run, and the attacker. The leverage screens

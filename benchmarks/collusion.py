@@ -26,7 +26,7 @@ from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import (
     MIN_AUDIT_CAPACITY,
 )
-from roundledger.owner.settings import AuditSettings, RunSettings
+from roundledger.owner.setup.settings import AuditSettings, RunSettings
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind, SetRepeatRate
 from roundledger.protocol.entries import Accept

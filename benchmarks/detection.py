@@ -20,7 +20,7 @@ from roundledger.harness.observer import LedgerObserver
 from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import (
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

@@ -21,7 +21,7 @@ import psutil
 import uvloop
 
 from benchmarks.reporting import create_parser, fetch_metric, print_progress, print_result
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.cluster import NODE_MODULE
 from roundledger.harness.fleet_messages import FleetSettings
@@ -29,8 +29,8 @@ from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,
@@ -42,8 +42,8 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.training.dataset import load_default_text
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.warmup import compile_kernels
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 
 PERIOD_COUNT = 10
 # With its scale, an int8 update of this many parameters has 256 bytes.

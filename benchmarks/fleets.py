@@ -19,7 +19,7 @@ from roundledger.harness.loadtest.scenario import (
     Scenario,
     read_scenario,
 )
-from roundledger.owner.settings import TrainingSettings
+from roundledger.owner.setup.settings import TrainingSettings
 from roundledger.protocol.encoding import convert_to_json
 from roundledger.protocol.manifest import Rederivation
 

@@ -35,12 +35,16 @@ from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import build_recipe, load_program
 from roundledger.training.warmup import compile_kernels
 from roundledger.training.weights import Weights
-from roundledger.verify.export_directory import ExportDirectory, open_export, sum_update_file
-from roundledger.verify.export_index import write_index
-from roundledger.verify.export_ledger import SEGMENT_BYTES
-from roundledger.verify.jobs import JobContext
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
-from roundledger.verify.snapshots import SnapshotFile, scan_export
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.exporting.export_directory import (
+    ExportDirectory,
+    open_export,
+    sum_update_file,
+)
+from roundledger.verify.exporting.export_index import write_index
+from roundledger.verify.exporting.export_ledger import SEGMENT_BYTES
+from roundledger.verify.replaying.jobs import JobContext
+from roundledger.verify.replaying.snapshots import SnapshotFile, scan_export
 from tests.support.runs import KeyedRun, build_test_run
 
 AUDITOR_COUNT = 7

@@ -12,7 +12,7 @@ from benchmarks.modelled_referee import FAKE_DIGEST, RefereeSimulation, falsify_
 from benchmarks.reporting import create_parser, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.entries import Commit
 
 FAULTY_COUNT, FIRST_FAULTY_ROUND, LAST_ROUND = 30, 7, 30

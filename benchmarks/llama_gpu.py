@@ -23,7 +23,7 @@ import torch
 
 from benchmarks.llama_models import RANDOM_TOKENS, SHAPES, create_program
 from benchmarks.reporting import create_parser, measure_seconds, print_progress, print_result
-from roundledger.client.trace_files import TraceFiles
+from roundledger.client.execution.trace_files import TraceFiles
 from roundledger.protocol.contributions import Slot
 from roundledger.training.device_test import compute_test_digests
 from roundledger.training.execution import (

@@ -18,16 +18,16 @@ import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.reporting import create_parser, print_progress, print_result
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.processes import start_child
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.audits.pardons import list_pardons
-from roundledger.owner import settings
-from roundledger.owner.creation import create_run
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup import settings
+from roundledger.owner.setup.creation import create_run
 from roundledger.server.config import NodeSettings
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage.dataset_shards import ShardedDataset

@@ -13,7 +13,7 @@ from roundledger.harness.fleet import choose_process_count
 from roundledger.owner.forecast.audits import WARM_UP_FACTOR, forecast_audits
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.resources import forecast_resources
-from roundledger.owner.settings import (
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

@@ -14,7 +14,7 @@ from roundledger.consensus.status import LogStatus, ReplicaHealth, ReplicaState
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.owner.forecast import simulation
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.setup.settings import RoundSettings, RunSettings
 from roundledger.protocol.api import browsing, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import decode, encode

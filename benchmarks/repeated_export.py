@@ -31,7 +31,11 @@ def measure_exports(run_path: Path, export_path: Path) -> dict[str, float]:
             start_seconds = time.perf_counter()
             subprocess.run(command, check=True, stdout=sys.stderr)
             report[name] = time.perf_counter() - start_seconds
-    imports = [sys.executable, "-c", "import roundledger.cli.main, roundledger.verify.export"]
+    imports = [
+        sys.executable,
+        "-c",
+        "import roundledger.cli.main, roundledger.verify.exporting.export",
+    ]
     report["import_seconds"] = measure_seconds(lambda: subprocess.run(imports, check=True))
     start_seconds = time.perf_counter()
     paths = list(filter(Path.is_file, export_path.rglob("*")))

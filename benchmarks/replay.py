@@ -37,9 +37,13 @@ from roundledger.protocol.digests import hash_object
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export_directory import UPDATE_BATCH_BYTES, ExportDirectory, open_export
-from roundledger.verify.ledger_scan import scan_ledger
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export_directory import (
+    UPDATE_BATCH_BYTES,
+    ExportDirectory,
+    open_export,
+)
+from roundledger.verify.replaying.ledger_scan import scan_ledger
+from roundledger.verify.replaying.replay import replay_export
 
 EXECUTION_SAMPLE_COUNT = 200
 # Three float64 matrices of this order fit in half of a 48 KiB level-1 cache.

@@ -26,13 +26,13 @@ from benchmarks.audited_run import (
     start_audited_run,
 )
 from benchmarks.reporting import create_parser, measure_seconds, print_result
-from roundledger.client.host import build_header
+from roundledger.client.duties.host import build_header
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.local_run import LocalRun
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.state import LedgerState
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import (
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

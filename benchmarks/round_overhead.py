@@ -23,7 +23,7 @@ from roundledger.harness.fleet_messages import FleetEvent
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import (
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import ScheduleSettings
+from roundledger.owner.setup.settings import ScheduleSettings
 from roundledger.protocol.amendments import Amendments, TrainingAmendment, TrainingChange
 from roundledger.protocol.recipe import SPREAD_NORM_CAP, CodecName, CodecSpec, OptimizerSpec
 from roundledger.training.dataset import WholeDataset, load_default_text

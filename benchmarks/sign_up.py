@@ -17,15 +17,15 @@ from urllib.parse import urlsplit
 import psutil
 
 from benchmarks.reporting import create_parser, print_progress, print_result
-from roundledger.client.applications import send_application
-from roundledger.client.link_tokens import LinkToken
+from roundledger.client.enrollment.applications import send_application
+from roundledger.client.enrollment.link_tokens import LinkToken
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE
-from roundledger.owner.creation import create_run
+from roundledger.owner.enrollment.sign_up import approve_keys, fetch_queue
 from roundledger.owner.requests import open_session
-from roundledger.owner.settings import RoundSettings, RunSettings, TrainingSettings
-from roundledger.owner.sign_up import approve_keys, fetch_queue
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.api.admission import APPLY, ApplyRequest
 from roundledger.protocol.applications import (
     Application,

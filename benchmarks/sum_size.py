@@ -18,7 +18,7 @@ from benchmarks.llama_models import compute_bfloat16_gradients, create_parameter
 from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_result
 from roundledger.owner.models import prepare_model
-from roundledger.owner.settings import ModelSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.settings import ModelSettings, RunSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.llama import model

@@ -184,8 +184,8 @@ def main():
         uvloop.run(serve_requests(arguments.serve, arguments.tls))
         return
     # Imported here to keep NumPy out of the server's memory.
-    from roundledger.owner.creation import create_run
-    from roundledger.owner.settings import ClusterSettings, RunSettings
+    from roundledger.owner.setup.creation import create_run
+    from roundledger.owner.setup.settings import ClusterSettings, RunSettings
 
     with tempfile.TemporaryDirectory() as directory:
         create_run(Path(directory), RunSettings(cluster=ClusterSettings(beacon_length=1024)))

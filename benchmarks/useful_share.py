@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from benchmarks.reporting import print_progress, print_result
 from benchmarks.scenarios import create_scenario_parser, measure_scenario
-from roundledger.client.machine_report import DeviceSpeed, MachineReport
+from roundledger.client.local.machine_report import DeviceSpeed, MachineReport
 from roundledger.harness.loadtest.scenario import Scenario, read_scenario
-from roundledger.owner.work_sizing import WorkSizer, describe_size
+from roundledger.owner.setup.work_sizing import WorkSizer, describe_size
 from roundledger.protocol.encoding import convert_to_json
 
 # The slowest group needs a whole round for this many steps.

@@ -1,4 +1,4 @@
-"""What each rule of `client/priorities.py` gains, in simulated time. See journal/compute-engine.md.
+"""What each rule of `priorities.py` gains, in simulated time. See journal/compute-engine.md.
 
 Run it as `python -m experiments.device_priorities`.
 """
@@ -9,8 +9,8 @@ from contextlib import ExitStack
 from itertools import product
 from unittest.mock import patch
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.priorities import DevicePriorities
+from roundledger.client.duties.priorities import DevicePriorities
+from roundledger.client.execution.compute import ComputeEngine
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import ROUND_MS, create_cluster, wait_for_completion

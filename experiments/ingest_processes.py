@@ -30,9 +30,9 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import HttpSettings, PeerSettings
-from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import ClusterSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RunSettings, TrainingSettings
 from roundledger.protocol.api import stripes
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object

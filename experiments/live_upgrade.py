@@ -16,7 +16,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmarks.reporting import create_parser, print_progress, print_result
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "upgrade.toml"
 NEW_COMMAND = [sys.executable, "-m", "roundledger"]

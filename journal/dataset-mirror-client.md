@@ -5,7 +5,7 @@ With `dataset_url`, a volunteer sent its `.netrc` login to the mirror in plainte
 redirects, and downloaded 873,440 bytes in 0.6 s under `--download-mbit 0.4`. A redirect to
 `cdn..localhost` ended volunteers, the referee and `fetch` with `UnicodeError`.
 
-**Cause.** `client/shard_mirror.py` built its own aiohttp session, with `trust_env`, the default
+**Cause.** `client/download/shard_mirror.py` built its own aiohttp session, with `trust_env`, the default
 redirects and no bandwidth limit, instead of using `network/http_client.py`.
 
 **Fix.** It now uses that module's session and exchange, with the system's certificate authorities, and

@@ -65,7 +65,7 @@ cost one more audit, but skips none.
 |---|---|---|---|---|
 | `server/replica/leader/planner.py` | 133 | 99 | 110 | 23 |
 | `planning/thin_rounds.py` | 51 | 39 | 49 | 2 |
-| `client/compute.py` | 64 | 40 | 48 | 16 |
+| `client/execution/compute.py` | 64 | 40 | 48 | 16 |
 
 No survivor showed a fault. The planner's fast tests had not noticed a seal without a majority of
 aggregators, a grace period that an aggregator outage did not restart, or a version 1 round that became

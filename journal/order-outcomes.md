@@ -8,7 +8,7 @@ and the hedged copy was refused. After lost replies, `withdraw` reported a plain
 **Cause.** A refusal consumes no order number, so a signed order stays valid. And each command signed a new order, without a
 record of an earlier one whose outcome it had not learned.
 
-**Fix** (`owner/orders.py`).
+**Fix** (`owner/ordering/orders.py`).
 
 - If a refusal follows more than one attempt, the command logs an empty `reinstate`, which supersedes the order, and submits
   the order once more. That succeeds only if a late copy got in first, so the answer is final either way.

@@ -8,7 +8,7 @@ It readmitted a removed referee. A rotation whose first order had been applied c
 
 **Cause.** The command signed every order of the file again, applied or not, and submitted them one by one without a look at the ledger.
 
-**Fix** (`owner/renumbering.py`). It reads the ledger's orders, from the new `GET /v1/applied-orders`, and judges the whole file first.
+**Fix** (`owner/ordering/renumbering.py`). It reads the ledger's orders, from the new `GET /v1/applied-orders`, and judges the whole file first.
 
 | Order of the file | Result |
 |---|---|

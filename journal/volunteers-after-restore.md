@@ -16,7 +16,7 @@ list of exclusions, replicas compared only the list's length, and a participant 
 - Duties carry the digest of the list. Any other digest makes the client fetch the list again and
   replace its own, also by a shorter one. This does not depend on noticing the restore, because a
   restored ledger can outgrow a sleeping client's position.
-- After an error with a lower position, `client/restores.py` sends a read that passes a barrier to two
+- After an error with a lower position, `client/successors/restores.py` sends a read that passes a barrier to two
   replicas. If both answer below the position that it noted before, the ledger went back. This also
   frees a client from a position that was wrongly high.
 - In that case, if the exclusions of a confirmed round change, or if two replicas refuse a poll that

@@ -11,9 +11,9 @@ as the user who can read the owner's key.
 
 | Place | Result |
 |---|---|
-| `client/worker_process.py`, `verify/job_runner.py` | Had `-P` |
-| The probe of `client/hash_seeds.py` | Now has `-P`. Its code imports nothing, but an interpreter may for `-c` |
-| The restarts in `server/process.py` and `client/hash_seeds.py` | Repeat the original arguments, with their `-P` |
+| `client/execution/worker_process.py`, `verify/replaying/job_runner.py` | Had `-P` |
+| The probe of `client/execution/hash_seeds.py` | Now has `-P`. Its code imports nothing, but an interpreter may for `-c` |
+| The restarts in `server/process.py` and `client/execution/hash_seeds.py` | Repeat the original arguments, with their `-P` |
 | `python -m roundledger` | Removes the directory from the path before it imports the command line |
 
 `-P` alone would break the tests and benchmarks that start their own modules, which were found only through the working

@@ -25,7 +25,7 @@ settings.load_profile("fixed")
 OPTIONAL_PACKAGES = (
     "roundledger.training.llama.",
     "roundledger.owner.models.",
-    "roundledger.verify.token_generation",
+    "roundledger.verify.checkpoints.token_generation",
 )
 
 

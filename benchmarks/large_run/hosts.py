@@ -14,7 +14,7 @@ from benchmarks.large_run.records import CallTime, LedgerRecord, MachineRecord, 
 from benchmarks.large_run.usage import record_usage
 from benchmarks.large_run.workload import Workload, read_workload
 from benchmarks.reporting import print_progress
-from roundledger.client.connection import connect_run
+from roundledger.client.calls.connection import connect_run
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetSettings

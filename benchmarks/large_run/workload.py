@@ -8,13 +8,14 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Equivocate, Straggle
 from roundledger.harness.loadtest.plan import DUE_ROUND_FRACTION
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
-from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS, MAX_STRIPE_PARAMETERS
-from roundledger.owner.settings import (
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.placement import MAX_PARAMETERS_PER_PROCESS, MAX_STRIPE_PARAMETERS
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     CodecSettings,
@@ -22,7 +23,6 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
-from roundledger.owner.signing import Owner
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from roundledger.protocol.rpc import NodeRole

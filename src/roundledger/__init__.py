@@ -12,35 +12,37 @@ from roundledger.storage import imported_files as _imported_files
 _imported_files.start_recording()
 
 _EXPORTS = {
-    "client.connection": ("Connection", "connect_run"),
-    "client.context": ("ParticipantSettings",),
+    "client.calls.connection": ("Connection", "connect_run"),
+    "client.duties.context": ("ParticipantSettings",),
     "client.events": ("ParticipantEvent",),
-    "client.invitation": ("Invitation", "parse_invitation"),
-    "client.participant": ("Departure", "Participant"),
-    "client.succession": ("SuccessorReplacedError", "follow_successor"),
+    "client.enrollment.invitation": ("Invitation", "parse_invitation"),
+    "client.duties.participant": ("Departure", "Participant"),
+    "client.successors.succession": ("SuccessorReplacedError", "follow_successor"),
     "client.volunteer": ("ResourceLimits", "join_run"),
     "protocol.errors": ("ConfigurationError", "ForkError", "RoundledgerError", "VerificationError"),
     "protocol.replies": ("EpochSupersededError", "RequestError", "UnavailableError"),
     "training.program": ("Program",),
-    "verify.ancestry": ("AncestorSources",),
-    "verify.certificates": ("verify_certificate", "verify_inclusion_proof"),
-    "verify.checkpoint_files": ("load_checkpoint",),
-    "verify.export": ("export_run",),
-    "verify.fetch": ("Selection", "fetch_checkpoint"),
-    "verify.replay": ("replay_export",),
+    "verify.evidence.ancestry": ("AncestorSources",),
+    "verify.evidence.certificates": ("verify_certificate", "verify_inclusion_proof"),
+    "verify.checkpoints.checkpoint_files": ("load_checkpoint",),
+    "verify.exporting.export": ("export_run",),
+    "verify.checkpoints.fetch": ("Selection", "fetch_checkpoint"),
+    "verify.replaying.replay": ("replay_export",),
 }
 
 if TYPE_CHECKING:
-    from roundledger.client.connection import Connection as Connection
-    from roundledger.client.connection import connect_run as connect_run
-    from roundledger.client.context import ParticipantSettings as ParticipantSettings
+    from roundledger.client.calls.connection import Connection as Connection
+    from roundledger.client.calls.connection import connect_run as connect_run
+    from roundledger.client.duties.context import ParticipantSettings as ParticipantSettings
+    from roundledger.client.duties.participant import Departure as Departure
+    from roundledger.client.duties.participant import Participant as Participant
+    from roundledger.client.enrollment.invitation import Invitation as Invitation
+    from roundledger.client.enrollment.invitation import parse_invitation as parse_invitation
     from roundledger.client.events import ParticipantEvent as ParticipantEvent
-    from roundledger.client.invitation import Invitation as Invitation
-    from roundledger.client.invitation import parse_invitation as parse_invitation
-    from roundledger.client.participant import Departure as Departure
-    from roundledger.client.participant import Participant as Participant
-    from roundledger.client.succession import SuccessorReplacedError as SuccessorReplacedError
-    from roundledger.client.succession import follow_successor as follow_successor
+    from roundledger.client.successors.succession import (
+        SuccessorReplacedError as SuccessorReplacedError,
+    )
+    from roundledger.client.successors.succession import follow_successor as follow_successor
     from roundledger.client.volunteer import ResourceLimits as ResourceLimits
     from roundledger.client.volunteer import join_run as join_run
     from roundledger.protocol.errors import ConfigurationError as ConfigurationError
@@ -51,14 +53,16 @@ if TYPE_CHECKING:
     from roundledger.protocol.replies import RequestError as RequestError
     from roundledger.protocol.replies import UnavailableError as UnavailableError
     from roundledger.training.program import Program as Program
-    from roundledger.verify.ancestry import AncestorSources as AncestorSources
-    from roundledger.verify.certificates import verify_certificate as verify_certificate
-    from roundledger.verify.certificates import verify_inclusion_proof as verify_inclusion_proof
-    from roundledger.verify.checkpoint_files import load_checkpoint as load_checkpoint
-    from roundledger.verify.export import export_run as export_run
-    from roundledger.verify.fetch import Selection as Selection
-    from roundledger.verify.fetch import fetch_checkpoint as fetch_checkpoint
-    from roundledger.verify.replay import replay_export as replay_export
+    from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint as load_checkpoint
+    from roundledger.verify.checkpoints.fetch import Selection as Selection
+    from roundledger.verify.checkpoints.fetch import fetch_checkpoint as fetch_checkpoint
+    from roundledger.verify.evidence.ancestry import AncestorSources as AncestorSources
+    from roundledger.verify.evidence.certificates import verify_certificate as verify_certificate
+    from roundledger.verify.evidence.certificates import (
+        verify_inclusion_proof as verify_inclusion_proof,
+    )
+    from roundledger.verify.exporting.export import export_run as export_run
+    from roundledger.verify.replaying.replay import replay_export as replay_export
 else:
     __all__ = [name for names in _EXPORTS.values() for name in names]
 

@@ -4,18 +4,23 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.concurrency import run_concurrently
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import FakeCreated, ForgeryAnswered
 from roundledger.harness.scripted import ParticipantEnded, ParticipantSpec
-from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.settings import (
+    AuditSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.history import Offence
 from roundledger.protocol.orders import EndRun, Order, Pause, Revoke
 from roundledger.training.registry import build_recipe
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import SYNTHETIC_TRAINING, start_test_run
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until

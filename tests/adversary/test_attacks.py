@@ -20,7 +20,7 @@ from roundledger.harness.behaviors import (
     ScaleUpdate,
     StaySilent,
 )
-from roundledger.owner.settings import AuditSettings, TrainingSettings
+from roundledger.owner.setup.settings import AuditSettings, TrainingSettings
 from roundledger.protocol.history import Offence
 from tests.adversary.runner import Attack, Party, play_in_simulation, play_on_processes
 from tests.client.scenarios import SMALL_DECODER

@@ -10,15 +10,15 @@ from hypothesis import strategies as st
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.network.peer_connection import FRAME_HEADER, FrameKind
 from roundledger.network.peer_handshake import Handshake, Proof
-from roundledger.owner.creation import format_run_file
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.creation import format_run_file
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.replies import RequestError
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.settings_files import read_settings
-from roundledger.verify.export import export_run
+from roundledger.verify.exporting.export import export_run
 from tests.client.scenarios import build_decoder_recipe, create_cluster, start_auditors
 from tests.network import support
 from tests.support.convictions import get_convictions

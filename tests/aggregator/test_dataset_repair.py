@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import shard_mirror
+from roundledger.client.download import shard_mirror
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import Order, RemoveData

@@ -10,11 +10,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import mirror as mirror_client
-from roundledger.client import transfers
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.calls.session import Session
+from roundledger.client.download import mirror as mirror_client
+from roundledger.client.download import transfers
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.mirror import (
     LOCATE_DELTA,

@@ -6,9 +6,9 @@ from random import Random
 
 import pytest
 
-from roundledger.client.groups import call_group, list_group_names
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.groups import call_group, list_group_names
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.protocol.api.fingerprints import (
     READ_FINGERPRINTS,
     STORE_FINGERPRINTS,

@@ -7,8 +7,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.session import Session
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.calls.session import Session
 from roundledger.protocol.replies import UnavailableError
 from tests.aggregator.cluster import run_simulated
 from tests.aggregator.test_backups import archive_fakes

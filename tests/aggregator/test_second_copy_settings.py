@@ -5,9 +5,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner import archive_defaults
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.setup import archive_defaults
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

@@ -11,8 +11,8 @@ from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2, Rederi
 from roundledger.server.aggregator import sizes
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.training.sum_coding import MAGIC
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.client.scenarios import (
     ROUND_MS,

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.session import Session
-from roundledger.client.uploads import Upload
+from roundledger.client.calls.session import Session
+from roundledger.client.duties.uploads import Upload
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object

@@ -11,7 +11,7 @@ from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.beacon import SEGMENT_LENGTH
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.verify.draws import SpanDraws
+from roundledger.verify.replaying.draws import SpanDraws
 from tests.audits.script import AuditScript
 from tests.audits.test_revealed_secrets import reveal_first_secret, start_script
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from roundledger.owner import credentials
+from roundledger.owner.servers import credentials
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.storage.disk import lock_directory
 from tests.support.commands import create_small_run, run_json

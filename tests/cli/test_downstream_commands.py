@@ -5,9 +5,9 @@ import asyncio
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

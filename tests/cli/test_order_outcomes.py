@@ -11,8 +11,8 @@ import pytest
 
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.ordering.signing import Owner, read_order_file, write_order_file
 from roundledger.owner.requests import open_session, submit_orders
-from roundledger.owner.signing import Owner, read_order_file, write_order_file
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead

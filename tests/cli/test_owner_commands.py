@@ -14,11 +14,11 @@ import pytest
 from roundledger.cli.main import COMMANDS
 from roundledger.cli.output import escape_text
 from roundledger.cli.participant_orders import parse_indexes
-from roundledger.client.invitation import parse_invitation
+from roundledger.client.enrollment.invitation import parse_invitation
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import read_key_file
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
 from tests.support.commands import (
     create_small_run,
     list_orders,

@@ -5,9 +5,10 @@ import shlex
 
 import pytest
 
-from roundledger.client import examination, memory_budget
-from roundledger.client.machine_report import DeviceSpeed, read_machine_report
-from roundledger.client.saved_options import VolunteerOptions, load_options, save_options
+from roundledger.client.execution import memory_budget
+from roundledger.client.local import examination
+from roundledger.client.local.machine_report import DeviceSpeed, read_machine_report
+from roundledger.client.local.saved_options import VolunteerOptions, load_options, save_options
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.disk import lock_directory
 from tests.support.commands import (

@@ -12,7 +12,7 @@ import pytest
 from roundledger.cli.pace_diagnosis import PaceDiagnosis
 from roundledger.cli.participant_view import ParticipantView
 from roundledger.client import events
-from roundledger.client.state_directory import create_key, find_state_directory, get_key_path
+from roundledger.client.local.state_directory import create_key, find_state_directory, get_key_path
 from roundledger.client.volunteer import ResourceLimits
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.storage.local_files import write_file

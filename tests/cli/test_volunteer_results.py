@@ -12,10 +12,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import auditor, volunteer
+from roundledger.client import volunteer
+from roundledger.client.duties import auditor
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.client.events import ChallengeOpened
-from roundledger.client.invitation import format_invitation
-from roundledger.client.state_directory import create_key, get_key_path, save_successor
+from roundledger.client.local.state_directory import create_key, get_key_path, save_successor
 from roundledger.protocol.api.browsing import EvidenceSummary
 from roundledger.protocol.api.reads import IncidentsReply, Phase
 from roundledger.protocol.audits import SlotResult, get_claimed_result

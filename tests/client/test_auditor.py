@@ -7,7 +7,7 @@ from itertools import pairwise
 import pytest
 from msgspec import structs
 
-from roundledger.client.context import ParticipantContext, ParticipantSettings
+from roundledger.client.duties.context import ParticipantContext, ParticipantSettings
 from roundledger.client.events import (
     AuditPassed,
     ChallengeOpened,

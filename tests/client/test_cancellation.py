@@ -8,7 +8,7 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.harness.behaviors import Straggle
 from tests.client.scenarios import ROUND_MS, create_cluster

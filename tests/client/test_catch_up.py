@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from roundledger.client import weights_cache
-from roundledger.client.lineage import Version
+from roundledger.client.download import weights_cache
+from roundledger.client.download.lineage import Version
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root

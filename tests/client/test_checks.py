@@ -9,25 +9,27 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import connection, transfers, volunteer
-from roundledger.client.auditor import reexecute_header
-from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.invitation import (
+from roundledger.client import volunteer
+from roundledger.client.calls import connection
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download import transfers
+from roundledger.client.download.lineage import Lineage, Version
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.download.weights_files import WeightsFiles, _Label
+from roundledger.client.duties.auditor import reexecute_header
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.enrollment.invitation import (
     MAX_TOKEN_CHARACTERS,
     Invitation,
     format_invitation,
     parse_invitation,
 )
-from roundledger.client.lineage import Lineage, Version
-from roundledger.client.reader import Reader
-from roundledger.client.reference import (
+from roundledger.client.execution.reference import (
     ReferenceMismatchError,
     fetch_base_weights,
     verify_against_references,
 )
-from roundledger.client.session import Session
-from roundledger.client.weights_cache import WeightsCache
-from roundledger.client.weights_files import WeightsFiles, _Label
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_STATUS, RunReply
 from roundledger.protocol.api.stripes import ByteRange

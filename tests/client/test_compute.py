@@ -7,7 +7,7 @@ import weakref
 
 import pytest
 
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
+from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.protocol.contributions import Slot
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import Progress, iterate_contribution

@@ -7,12 +7,13 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
-from roundledger.client import auditor, volunteer
-from roundledger.client import participant as participant_module
-from roundledger.client.connection import _raise_version_error
-from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.participant import Departure, Participant
-from roundledger.client.session import Session
+from roundledger.client import volunteer
+from roundledger.client.calls.connection import _raise_version_error
+from roundledger.client.calls.session import Session
+from roundledger.client.duties import auditor
+from roundledger.client.duties import participant as participant_module
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.duties.participant import Departure, Participant
 from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
 from roundledger.protocol.manifest import UnsupportedManifestError
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError

@@ -5,10 +5,10 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import responder
-from roundledger.client.exclusions import KnownExclusions
-from roundledger.client.host import Host
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
+from roundledger.client.duties import responder
+from roundledger.client.duties.exclusions import KnownExclusions
+from roundledger.client.duties.host import Host
 from roundledger.protocol.amendments import NO_AMENDMENTS
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.replies import Position, UnavailableError

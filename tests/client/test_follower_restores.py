@@ -2,7 +2,7 @@
 
 import pytest
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.protocol.replies import UnavailableError
 from tests.client.test_restores import RestorableRun
 

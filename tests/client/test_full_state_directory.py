@@ -6,10 +6,10 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from roundledger.client.context import RunResources
-from roundledger.client.lineage import Version
-from roundledger.client.transfers import plan_weights
-from roundledger.client.weights_files import WeightsFiles
+from roundledger.client.download.lineage import Version
+from roundledger.client.download.transfers import plan_weights
+from roundledger.client.download.weights_files import WeightsFiles
+from roundledger.client.duties.context import RunResources
 from roundledger.storage.disk import FileDisk, StorageError
 from roundledger.storage.segment import SegmentFile
 from tests.support.runs import build_test_run

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.protocol.api.nodes import PROPOSE, ProposeRequest
 from roundledger.protocol.entries import RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
@@ -20,9 +20,9 @@ def test_run_continues_after_a_rollback_of_more_than_one_batch_of_deltas(
     monkeypatch, is_group_lost
 ):
     monkeypatch.setattr(
-        "roundledger.client.context.WeightsCache", lambda recipe: WeightsCache(recipe, 1)
+        "roundledger.client.duties.context.WeightsCache", lambda recipe: WeightsCache(recipe, 1)
     )
-    monkeypatch.setattr("roundledger.client.weights_cache.MAX_PARALLEL_DELTAS", 1)
+    monkeypatch.setattr("roundledger.client.download.weights_cache.MAX_PARALLEL_DELTAS", 1)
     cluster = create_cluster(
         recipe=build_decoder_recipe(),
         policy_type=PolicyV2,

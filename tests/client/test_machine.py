@@ -5,11 +5,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.client import machine as machine_module
-from roundledger.client import memory_budget, runner
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.machine import Machine, ResourceLimits
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.execution import memory_budget, runner
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.runner import ProgramRunner
+from roundledger.client.local import machine as machine_module
+from roundledger.client.local.machine import Machine, ResourceLimits
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.execution import Progress
 from roundledger.training.program import MemoryNeeds

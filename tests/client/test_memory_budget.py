@@ -5,10 +5,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.client import memory_budget, runner
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.memory_budget import PROCESS_BYTES, MemoryBudget, plan_memory
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.execution import memory_budget, runner
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.memory_budget import PROCESS_BYTES, MemoryBudget, plan_memory
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.execution import Progress

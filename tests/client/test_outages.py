@@ -6,9 +6,9 @@ from random import Random
 
 import pytest
 
-from roundledger.client.call_schedule import STALL_TIMEOUT_MS, CallSchedule, CallTiming
+from roundledger.client.calls.call_schedule import STALL_TIMEOUT_MS, CallSchedule, CallTiming
+from roundledger.client.calls.retry_policy import get_retry_policy
 from roundledger.client.events import SlotStarted
-from roundledger.client.retry_policy import get_retry_policy
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE

@@ -7,9 +7,9 @@ from itertools import product
 
 import pytest
 
+from roundledger.client.duties.participant import Departure
+from roundledger.client.duties.uploads import Upload
 from roundledger.client.events import HeaderSigned, SlotEnded, SlotOutcome, SlotStarted
-from roundledger.client.participant import Departure
-from roundledger.client.uploads import Upload
 from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.scripted import ParticipantEnded

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.client.participant import MAX_HEDGE_MS, compute_min_hedge_ms
-from roundledger.client.polling import DutyPoller
+from roundledger.client.duties.participant import MAX_HEDGE_MS, compute_min_hedge_ms
+from roundledger.client.duties.polling import DutyPoller
 from tests.simulation.loop import SimulatedLoop
 
 ROUND_MS = 5_000

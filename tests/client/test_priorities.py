@@ -7,12 +7,12 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.auditor import Auditor
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
-from roundledger.client.context import ParticipantSettings
-from roundledger.client.host import Host
-from roundledger.client.levels import LevelSelector
-from roundledger.client.priorities import DevicePriorities, LoadPriorities
+from roundledger.client.duties.auditor import Auditor
+from roundledger.client.duties.context import ParticipantSettings
+from roundledger.client.duties.host import Host
+from roundledger.client.duties.levels import LevelSelector
+from roundledger.client.duties.priorities import DevicePriorities, LoadPriorities
+from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.participation import AuditTask, Duties
 from roundledger.protocol.audits import AuditReason

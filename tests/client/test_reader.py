@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.replies import Position, UnavailableError
 from tests.simulation.loop import SimulatedLoop

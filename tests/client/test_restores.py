@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import (

@@ -2,7 +2,7 @@ from datetime import datetime
 
 import pytest
 
-from roundledger.client.service_schedule import Schedule, parse_hours
+from roundledger.client.local.service_schedule import Schedule, parse_hours
 from roundledger.protocol.errors import ConfigurationError
 
 

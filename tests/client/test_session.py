@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import GET_STATUS, READ_ENTRIES, EntriesRead
 from roundledger.protocol.api.stripes import (

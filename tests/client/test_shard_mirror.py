@@ -11,10 +11,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from aiohttp import test_utils, web
 
-from roundledger.client import shard_mirror
-from roundledger.client.session import Session
-from roundledger.client.shard_mirror import ShardMirror
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.session import Session
+from roundledger.client.download import shard_mirror
+from roundledger.client.download.shard_mirror import ShardMirror
+from roundledger.client.download.transfers import Downloader
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.dataset_shards import write_shards

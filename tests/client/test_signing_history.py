@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.client.signing_history import SigningHistory
+from roundledger.client.duties.signing_history import SigningHistory
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.local_files import write_record_file

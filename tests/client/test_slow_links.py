@@ -7,11 +7,11 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.client.context import RunResources
-from roundledger.client.lineage import Version
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
-from roundledger.client.weights_files import WeightsFiles
+from roundledger.client.calls.session import Session
+from roundledger.client.download.lineage import Version
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.download.weights_files import WeightsFiles
+from roundledger.client.duties.context import RunResources
 from roundledger.ledger.duties import build_assignment
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.mirror import LOCATE_DELTA, MirrorLocation

@@ -6,10 +6,10 @@ from unittest.mock import patch
 
 import pytest
 
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from tests.client.scenarios import create_cluster

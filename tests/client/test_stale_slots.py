@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.training.execution import execute_contribution
 from tests.simulation.loop import SimulatedLoop
 from tests.training.program_fixtures import SMALL_DECODER, create_task

@@ -5,9 +5,10 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import participant, runner
-from roundledger.client.context import ParticipantContext
-from roundledger.client.reference import ReferenceMismatchError
+from roundledger.client.duties import participant
+from roundledger.client.duties.context import ParticipantContext
+from roundledger.client.execution import runner
+from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.replies import EpochSupersededError, NotFoundError
 from tests.client.scenarios import create_cluster

@@ -8,9 +8,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import node_urls, succession, volunteer
-from roundledger.client.invitation import Invitation
-from roundledger.client.state_directory import (
+from roundledger.client import volunteer
+from roundledger.client.calls import node_urls
+from roundledger.client.enrollment.invitation import Invitation
+from roundledger.client.local.state_directory import (
     create_key,
     find_latest_invitation,
     format_directory_name,
@@ -18,6 +19,7 @@ from roundledger.client.state_directory import (
     list_invitations,
     read_key,
 )
+from roundledger.client.successors import succession
 from roundledger.protocol.api.ownership import CLAIM_INVITE
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
@@ -296,7 +298,9 @@ def test_hand_over_frees_a_full_state_directory_or_waits(servers, monkeypatch, f
             raise ConfigurationError("No space left on device")
         write_record_file(*arguments, **options)
 
-    monkeypatch.setattr("roundledger.client.state_directory.write_record_file", write_unless_full)
+    monkeypatch.setattr(
+        "roundledger.client.local.state_directory.write_record_file", write_unless_full
+    )
     assert servers.follow_successor()
     assert (servers.find_latest_run(), len(servers.failures)) == (FIRST.run_id, failure_count)
 
@@ -312,7 +316,9 @@ def test_replacement_of_a_successor_waits_for_disk_space(servers, monkeypatch, u
             raise ConfigurationError("No space left on device")
         write_record_file(*arguments, **options)
 
-    monkeypatch.setattr("roundledger.client.state_directory.write_record_file", write_unless_full)
+    monkeypatch.setattr(
+        "roundledger.client.local.state_directory.write_record_file", write_unless_full
+    )
     assert servers.join_run(on_event=events.append) == SECOND.run_id
     assert len(list(servers.directory.glob("*.key"))) == 2
 

@@ -7,12 +7,12 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import reader as reader_module
-from roundledger.client import weights_files
-from roundledger.client.context import RunResources
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.calls import reader as reader_module
+from roundledger.client.calls.session import Session
+from roundledger.client.download import weights_files
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.duties.context import RunResources
 from roundledger.harness.behaviors import Equivocate
 from roundledger.ledger.duties import build_assignment
 from roundledger.protocol.api.stripes import ByteRange, WholeObjectRange

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
-from roundledger.client.verdict_reports import VerdictReports
+from roundledger.client.successors.verdict_reports import VerdictReports
 from roundledger.protocol.api.related_runs import SUBMIT_VERDICTS, ReportRequest
 from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.contributions import Slot

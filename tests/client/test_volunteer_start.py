@@ -6,9 +6,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import connection, node_urls, volunteer
-from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.invitation import Invitation
+from roundledger.client import volunteer
+from roundledger.client.calls import connection, node_urls
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.enrollment.invitation import Invitation
 from roundledger.protocol.api.reads import RunReply
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest

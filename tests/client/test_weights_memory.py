@@ -7,10 +7,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from roundledger.client import cached_stripe, weights_cache
-from roundledger.client.lineage import Version
-from roundledger.client.transfer_tasks import TransferTasks
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.download import cached_stripe, weights_cache
+from roundledger.client.download.lineage import Version
+from roundledger.client.download.transfer_tasks import TransferTasks
+from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.history import CommittedRound

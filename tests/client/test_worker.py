@@ -11,9 +11,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import worker
-from roundledger.client.worker import ExecuteSlot, VerifyProgram, VerifyProof, WorkerReply
-from roundledger.client.worker_process import WorkerProcess
+from roundledger.client.execution import worker
+from roundledger.client.execution.worker import ExecuteSlot, VerifyProgram, VerifyProof, WorkerReply
+from roundledger.client.execution.worker_process import WorkerProcess
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import PolicyV2

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client.events import RequestFailed
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.protocol import orders
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.api.participation import SUBMIT_ORDER, Duties, OrderRequest

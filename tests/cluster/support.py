@@ -12,12 +12,12 @@ import asyncio
 import os
 from contextlib import asynccontextmanager, suppress
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

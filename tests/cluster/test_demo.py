@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from roundledger.training.dataset import load_default_text
-from roundledger.verify.export import LOCK_NAME
+from roundledger.verify.exporting.export import LOCK_NAME
 from tests.cluster.support import IS_FULL_SIZE
 from tests.support.commands import (
     run_command,

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from roundledger.owner.credentials import rotate_node_keys
+from roundledger.owner.servers.credentials import rotate_node_keys
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import IS_FULL_SIZE, TIMEOUT_SECONDS, start_test_run
 from tests.support.convictions import get_convictions
 

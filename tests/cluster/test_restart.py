@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.harness.processes import start_child
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from tests.client.scenarios import assert_final_lineage

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation, Leave
 from roundledger.harness.scripted import ParticipantSpec

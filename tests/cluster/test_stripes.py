@@ -8,8 +8,8 @@ import sys
 from msgspec.structs import asdict, replace
 
 from roundledger.harness.local_run import start_local_run
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     ClusterSettings,
     CodecSettings,
     RoundSettings,
@@ -20,8 +20,8 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.orders import EndRun
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import ProcessRun
 from tests.simulation.loop import wait_until
 from tests.support.commands import TIMEOUT_SECONDS

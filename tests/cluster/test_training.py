@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.training_quality import measure_float_loss
-from roundledger.owner.settings import TrainingSettings
+from roundledger.owner.setup.settings import TrainingSettings
 from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import WholeDataset, load_default_text

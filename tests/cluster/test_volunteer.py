@@ -10,9 +10,14 @@ from contextlib import ExitStack
 import pytest
 
 import roundledger
-from roundledger.client.invitation import format_invitation
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.client.enrollment.invitation import format_invitation
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from tests.client.scenarios import SMALL_DECODER
 from tests.support.commands import (
     TIMEOUT_SECONDS,

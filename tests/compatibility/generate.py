@@ -17,21 +17,21 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.client.volunteer import join_run
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation, Equivocate, SkipRounds, Straggle
 from roundledger.harness.local_run import start_local_run
-from roundledger.owner.creation import create_run
+from roundledger.owner.ordering.signing import generate_seed, write_order_file
 from roundledger.owner.requests import submit_orders
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,
     RunSettings,
     TrainingSettings,
 )
-from roundledger.owner.signing import generate_seed, write_order_file
 from roundledger.protocol.beacon import build_beacon_chain
 from roundledger.protocol.orders import (
     Pardon,
@@ -188,8 +188,8 @@ def write_archive(archive_path, write_run):
     """An archive keeps the mode 0600 of key files, which git would lose."""
     with (
         TemporaryDirectory() as directory,
-        patch("roundledger.client.weights_files.SAVE_INTERVAL_MS", 100),
-        patch("roundledger.verify.export_ledger.SEGMENT_BYTES", 4000),
+        patch("roundledger.client.download.weights_files.SAVE_INTERVAL_MS", 100),
+        patch("roundledger.verify.exporting.export_ledger.SEGMENT_BYTES", 4000),
     ):
         root = Path(directory)
         asyncio.run(write_run(root))

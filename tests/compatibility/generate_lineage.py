@@ -19,10 +19,10 @@ from unittest.mock import patch
 import msgspec
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation
-from roundledger.client.signing_history import SigningHistory
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import RoundSettings, TrainingSettings
+from roundledger.client.duties.signing_history import SigningHistory
+from roundledger.client.enrollment.invitation import format_invitation
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import RoundSettings, TrainingSettings
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.problems import ProblemRegistry

@@ -12,7 +12,7 @@ import pytest
 
 from roundledger.harness.loadtest import history
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.signing import Owner, read_order_file
+from roundledger.owner.ordering.signing import Owner, read_order_file
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses
@@ -20,7 +20,7 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
-from roundledger.verify.export import LOCK_NAME
+from roundledger.verify.exporting.export import LOCK_NAME
 from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster

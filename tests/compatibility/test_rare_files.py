@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.signing_history import SigningHistory
+from roundledger.client.duties.signing_history import SigningHistory
 from roundledger.protocol.recipe import DatasetSpec
 from roundledger.server.problems import ProblemRegistry
 from roundledger.server.referee.suspect_cases import SuspectCases

@@ -5,19 +5,19 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.context import RunResources
-from roundledger.client.invitation import parse_invitation
+from roundledger.client.download.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
+from roundledger.client.download.weights_files import WeightsFiles
+from roundledger.client.duties.context import RunResources
+from roundledger.client.enrollment.invitation import parse_invitation
 from roundledger.client.volunteer import join_run
-from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
-from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.fixed_settings import check_fixed_settings
+from roundledger.owner.ordering.signing import Owner, read_order_file
 from roundledger.owner.requests import submit_orders
-from roundledger.owner.settings import RunSettings
-from roundledger.owner.signing import Owner, read_order_file
+from roundledger.owner.setup.fixed_settings import check_fixed_settings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.orders import EndRun
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings

@@ -6,7 +6,7 @@ import pytest
 
 from roundledger.owner.directory import RunDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
-from roundledger.verify.export_directory import open_export
+from roundledger.verify.exporting.export_directory import open_export
 from tests.support.commands import run_json
 
 

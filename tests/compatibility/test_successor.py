@@ -1,6 +1,6 @@
 from roundledger.owner.directory import RunDirectory
 from roundledger.training.registry import build_recipe
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
 from tests.support.commands import run_json
 
 

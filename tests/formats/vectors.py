@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 
-from roundledger.client.invitation import Invitation, format_invitation
+from roundledger.client.enrollment.invitation import Invitation, format_invitation
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Certificate, Cosignature, Finalization
 from roundledger.protocol.contributions import Header, Slot, build_contribution_tree, hash_header
@@ -20,8 +20,8 @@ from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.protocol.signatures import _build_message
 from roundledger.storage.framing import frame_record
 from roundledger.training.codecs import create_codec
-from roundledger.verify.certificates import verify_certificate
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.evidence.certificates import verify_certificate
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
 from tests.support.runs import build_test_run, derive_key, derive_seed
 
 NORM_CAP = 2**20

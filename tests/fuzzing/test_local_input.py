@@ -17,13 +17,13 @@ from hypothesis import strategies as st
 
 from roundledger.cli.options import parse_owner_key
 from roundledger.cli.participant_orders import parse_indexes
-from roundledger.client import invitation
+from roundledger.client.enrollment import invitation
 from roundledger.harness.loadtest import history
 from roundledger.harness.loadtest.scenario import Scenario
 from roundledger.ledger.state import create_state, decode_state, encode_state
 from roundledger.network.tls import format_address, normalize_url, parse_address
 from roundledger.owner.directory import ClusterUrls
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.encoding import decode_canonical
 from roundledger.protocol.entries import Entry
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError

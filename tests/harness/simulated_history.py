@@ -3,8 +3,8 @@
 import asyncio
 from unittest.mock import patch
 
-from roundledger.client.reader import Reader
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.behaviors.base import FakeCreated
@@ -14,13 +14,13 @@ from roundledger.harness.loadtest.recording import CallLog, RecordingTransport, 
 from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.ledger.disputes import is_confirmation
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.setup.settings import RoundSettings, RunSettings
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.entries import ConfirmChallenge, OpenDispute
 from roundledger.protocol.manifest import AuditPolicy, Policy
 from roundledger.server.replica.leader.driver import Leader
-from roundledger.verify.export import export_run
+from roundledger.verify.exporting.export import export_run
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run

@@ -11,7 +11,7 @@ from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.harness.loadtest import history as files
 from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol import entries, orders
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.api import ownership, reads, stripes
@@ -25,7 +25,7 @@ from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export_directory import open_export
+from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import build_decoder_recipe
 from tests.harness.doctored_history import DoctoredHistory, replace_path, require_violations
 from tests.harness.simulated_history import ROUNDS, RecordedCluster, record_cluster

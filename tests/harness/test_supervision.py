@@ -10,8 +10,8 @@ import time
 import psutil
 import pytest
 
-from roundledger.client.worker import Setup, VerifyProgram
-from roundledger.client.worker_process import WorkerProcess
+from roundledger.client.execution.worker import Setup, VerifyProgram
+from roundledger.client.execution.worker_process import WorkerProcess
 from roundledger.harness import cluster as cluster_module
 from roundledger.harness.cluster import LocalCluster
 from roundledger.harness.processes import start_child

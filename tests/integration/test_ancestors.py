@@ -6,7 +6,7 @@ import sys
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.settings import AuditSettings
+from roundledger.owner.setup.settings import AuditSettings
 from tests.cluster.support import start_test_run
 from tests.support.commands import run_command, run_failing, run_json, start_cluster
 from tests.support.runs import TEST_TEXT

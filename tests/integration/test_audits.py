@@ -9,10 +9,10 @@ import pytest
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.fleet_messages import ParticipantSpec
 from roundledger.ledger.audits.draw_generator import DrawGenerator
-from roundledger.owner.settings import AuditSettings
+from roundledger.owner.setup.settings import AuditSettings
 from roundledger.protocol.errors import VerificationError
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import start_test_run
 from tests.support.commands import run_failing, run_json, start_command
 

@@ -9,9 +9,14 @@ from playwright.async_api import async_playwright, expect
 from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
 from roundledger.owner.requests import issue_orders
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.orders import Withdraw
 from tests.client.scenarios import SMALL_DECODER
 from tests.support.convictions import get_convictions

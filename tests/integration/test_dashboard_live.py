@@ -9,8 +9,13 @@ from playwright.async_api import async_playwright, expect
 from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from tests.client.scenarios import SMALL_DECODER
 from tests.integration.test_dashboard import get_rows, get_section
 from tests.support.commands import run_json

@@ -6,7 +6,7 @@ import itertools
 import pytest
 from msgspec.structs import asdict
 
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.manifest import PolicyV2
 from tests.simulation import test_leader_crashes

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from roundledger.owner.settings import ScheduleSettings
+from roundledger.owner.setup.settings import ScheduleSettings
 from tests.cluster.support import DECODER_TRAINING, start_test_run
 from tests.support.commands import run_command, run_failing, run_json
 

@@ -16,10 +16,10 @@ from pathlib import Path
 
 import pytest
 
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.harness.behaviors.hosts import CorruptOperation
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import TrainingSettings
+from roundledger.owner.setup.settings import TrainingSettings
 from tests.client.scenarios import SMALL_DECODER
 from tests.cluster.support import start_test_run
 from tests.integration.test_server_changes import wait_for_next_final_round

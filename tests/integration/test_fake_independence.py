@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.concurrency import run_concurrently
 from roundledger.harness.behaviors import (
     AuditHost,
@@ -23,8 +23,8 @@ from roundledger.harness.behaviors import (
 )
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RoundSettings, RunSettings
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.entries import ActivateRevision
 from roundledger.protocol.manifest import Rederivation

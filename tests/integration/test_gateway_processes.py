@@ -8,8 +8,8 @@ from urllib.parse import urlsplit
 import psutil
 
 from roundledger.harness.local_run import start_local_run
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RoundSettings, RunSettings
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.config import SERVER_IDENTITY_FILE, NodeSettings
 from roundledger.server.replica.settings import ReplicaSettings

@@ -8,13 +8,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation, parse_invitation
+from roundledger.client.enrollment.invitation import format_invitation, parse_invitation
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import open_session
-from roundledger.owner.signing import Owner
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.training.aggregation import StripeState
-from roundledger.verify.export_directory import open_export
+from roundledger.verify.exporting.export_directory import open_export
 from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
 from tests.support.commands import (
     list_orders,

@@ -6,7 +6,7 @@ import sys
 
 SCRIPT = """
 import os
-from roundledger.client.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
+from roundledger.client.execution.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
 
 os.environ["START_COUNT"] = str(int(os.getenv("START_COUNT", "0")) + 1)
 assert int(os.environ["START_COUNT"]) <= 2, "the process keeps restarting"

@@ -5,9 +5,9 @@ import asyncio
 from yarl import URL
 
 from roundledger.network.settings import HttpSettings
-from roundledger.owner.creation import create_run
 from roundledger.owner.requests import issue_orders
-from roundledger.owner.settings import ClusterSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RunSettings, TrainingSettings
 from roundledger.protocol.orders import Revoke
 from roundledger.server.config import NodeSettings
 from tests.network.support import build_request

@@ -9,14 +9,19 @@ from random import Random
 import pytest
 from msgspec.structs import asdict
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from roundledger.harness.cluster import LocalCluster, reserve_port
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.api.mirror import LOCATE_WEIGHTS, WeightsLookup
 from roundledger.server.aggregator.settings import AggregatorSettings, MirrorSettings
 from roundledger.server.config import NodeSettings
-from roundledger.verify.fetch import Selection, fetch_checkpoint
+from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
 from tests.integration.test_storage import HOST_COUNT, run_nginx, run_volunteers
 from tests.support.seaweedfs import (
     PUBLIC_BUCKET,

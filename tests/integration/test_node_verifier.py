@@ -13,10 +13,10 @@ from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
-from roundledger.verify.ancestry import Ancestry
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.evidence.ancestry import Ancestry
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export
 from tests.compatibility.conftest import archive_path, root
 from tests.verify.conftest import finished_run
 from tests.verify.test_reported_advisories import answer_for_ancestors, successor

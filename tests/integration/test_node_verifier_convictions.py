@@ -9,7 +9,7 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.encoding import decode, encode
-from roundledger.verify.export_convictions import build_conviction_list, write_convictions
+from roundledger.verify.exporting.export_convictions import build_conviction_list, write_convictions
 from tests.audits.test_probation import FAULTY, create_script, run_audited_round, start_probation
 from tests.compatibility.generate_version2_ledgers import RandomScript
 from tests.integration.test_node_verifier import run_node

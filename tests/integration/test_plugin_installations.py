@@ -18,9 +18,9 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.invitation import format_invitation
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.enrollment.invitation import format_invitation
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.server.referee.confirmer import ProcessConfirmer

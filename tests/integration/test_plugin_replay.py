@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from roundledger.owner.settings import AuditSettings, TrainingSettings
+from roundledger.owner.setup.settings import AuditSettings, TrainingSettings
 from roundledger.protocol.errors import VerificationError
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import start_test_run
 from tests.integration.test_plugins import install_plugin  # noqa: F401
 

@@ -15,13 +15,13 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import RunResources
-from roundledger.client.invitation import format_invitation
-from roundledger.client.worker import LENGTH_BYTES, Setup, VerifyProgram, WorkerRequest
+from roundledger.client.duties.context import RunResources
+from roundledger.client.enrollment.invitation import format_invitation
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.worker import LENGTH_BYTES, Setup, VerifyProgram, WorkerRequest
 from roundledger.harness.cluster import LocalCluster
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     AuditSettings,
     ClusterSettings,
     RoundSettings,

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from roundledger.owner.settings import TrainingSettings
+from roundledger.owner.setup.settings import TrainingSettings
 from roundledger.training.dataset import load_default_text
 from tests.cluster.support import start_test_run
 from tests.support.commands import run_json

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from roundledger.owner.directory import RunDirectory
-from roundledger.verify.replay import replay_export
+from roundledger.verify.replaying.replay import replay_export
 from tests.compatibility.generate_lineage import DOCUMENT, LINEAGES_DIRECTORY
 from tests.support.commands import run_command, run_json, start_cluster
 from tests.support.runs import TEST_TEXT

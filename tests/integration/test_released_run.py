@@ -8,12 +8,12 @@ import shutil
 import time
 from pathlib import Path
 
-from roundledger.client.context import RunResources
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.duties.context import RunResources
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
 from roundledger.protocol.api.participation import SUBMIT_CHALLENGE, ChallengeRequest
 from roundledger.protocol.audits import Challenge
 from roundledger.training.execution import execute_contribution

@@ -7,8 +7,8 @@ from contextlib import asynccontextmanager
 
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_STATUS
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import TIMEOUT_SECONDS, start_test_run
 from tests.integration import corruptible_node
 from tests.simulation.loop import wait_until

@@ -7,10 +7,15 @@ from pathlib import Path
 
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
-from roundledger.owner.creation import create_run
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import issue_orders
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.orders import AmendSchedule
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.schedule import Schedule

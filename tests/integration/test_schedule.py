@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from roundledger.owner.settings import ScheduleSettings
+from roundledger.owner.setup.settings import ScheduleSettings
 from roundledger.protocol.schedule import Schedule
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import compute_checkpoints

@@ -10,19 +10,24 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.context import RunResources
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.shard_mirror import ShardMirror
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.shard_mirror import ShardMirror
+from roundledger.client.duties.context import RunResources
+from roundledger.client.execution.compute import ComputeEngine
 from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.runner import run_scenario
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -36,8 +41,8 @@ from roundledger.storage.dataset_shards import write_shards
 from roundledger.storage.local_files import write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.loadtest.support import read_small_scenario
 from tests.simulation.loop import wait_until
 from tests.support.documentation import ROOT

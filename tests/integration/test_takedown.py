@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes, RandomizeUpdate
 from roundledger.harness.fleet_messages import ParticipantSpec
-from roundledger.owner.settings import AuditSettings
+from roundledger.owner.setup.settings import AuditSettings
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import ChunkRange

@@ -9,12 +9,17 @@ from urllib.parse import urlsplit
 import uvloop
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation
+from roundledger.client.enrollment.invitation import format_invitation
 from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.processes import start_child
 from roundledger.network.bandwidth import BandwidthLimit
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from tests.support.commands import TIMEOUT_SECONDS, create_small_run
 from tests.support.runs import TEST_TEXT
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import RejectedCommandError
-from roundledger.owner.inheritance import ITEMS_PER_ORDER, split_inheritance
+from roundledger.owner.succession.inheritance import ITEMS_PER_ORDER, split_inheritance
 from roundledger.protocol import entries, orders
 from roundledger.protocol.applications import approve_application, verify_application
 from roundledger.protocol.contributions import Slot

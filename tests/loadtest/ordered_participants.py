@@ -14,8 +14,8 @@ from random import Random
 
 import uvloop
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.harness.behaviors.base import RunnerWrapper
 from roundledger.harness.fleet_worker import serve_fleet
 from roundledger.harness.loadtest import participant_process

@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 
-from roundledger.client.context import RunResources
-from roundledger.client.participant import Departure
+from roundledger.client.duties.context import RunResources
+from roundledger.client.duties.participant import Departure
 from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.lean.device import Device, Job
 from roundledger.harness.lean.participant import InstantPace, LeanParticipant, check_program

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from roundledger.client.compute import ComputeJob, Purpose
+from roundledger.client.execution.compute import ComputeJob, Purpose
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.loadtest import faulty_machine
 from roundledger.harness.loadtest.conviction_costs import compute_conviction_costs
@@ -26,7 +26,7 @@ from roundledger.harness.loadtest.scenario import (
     read_scenario,
 )
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.setup.settings import RoundSettings, RunSettings
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
 from tests.loadtest.support import SCENARIOS_PATH

@@ -12,7 +12,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from roundledger.client.connection import connect_run
+from roundledger.client.calls.connection import connect_run
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport

@@ -12,7 +12,7 @@ from unittest.mock import Mock
 import pytest
 import uvloop
 
-from roundledger.client.call_schedule import STALL_TIMEOUT_MS
+from roundledger.client.calls.call_schedule import STALL_TIMEOUT_MS
 from roundledger.network import http_client, http_pages
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE
 from roundledger.network.http_transport import HttpTransport

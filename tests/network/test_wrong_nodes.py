@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
-from roundledger.client.connection import connect_run
+from roundledger.client.calls.connection import connect_run
 from roundledger.network import http_transport
 from roundledger.network.http_server import HttpServer
 from roundledger.network.http_transport import HttpTransport

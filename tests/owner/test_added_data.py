@@ -6,8 +6,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.orders import AmendTraining
 from roundledger.storage.dataset_shards import open_added_dataset

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.network.http_transport import HttpTransport
-from roundledger.owner.creation import create_run
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery import history_directory
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RoundSettings, RunSettings
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.server.config import NodeDirectory
 from roundledger.storage.local_files import write_file

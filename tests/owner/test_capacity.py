@@ -6,7 +6,12 @@ import pytest
 from roundledger.owner.forecast.capacity import DAYS_PER_MONTH, estimate_load
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.resources import forecast_resources
-from roundledger.owner.settings import CodecSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.settings import (
+    CodecSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from tests.owner.test_work_sizing import build_report
 from tests.support.commands import run_failing, run_json

@@ -11,10 +11,10 @@ from roundledger.client.events import RequestFailed
 from roundledger.client.volunteer import join_run
 from roundledger.network.certificates import RunAuthority, decode_server_host
 from roundledger.network.tls import create_server_context, get_seen_generations
-from roundledger.owner.credentials import reissue_server_identity, rotate_node_keys
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.referees import record_membership
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.servers.credentials import reissue_server_identity, rotate_node_keys
+from roundledger.owner.servers.referees import record_membership
 from roundledger.protocol.orders import RemoveReferee
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.config import SERVER_IDENTITY_FILE

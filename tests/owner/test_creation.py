@@ -4,11 +4,16 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.creation import create_run, format_run_file, read_text
-from roundledger.owner.credentials import rotate_node_keys
-from roundledger.owner.placement import plan_placement
-from roundledger.owner.settings import AuditSettings, ClusterSettings, RoundSettings, RunSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.servers.credentials import rotate_node_keys
+from roundledger.owner.setup.creation import create_run, format_run_file, read_text
+from roundledger.owner.setup.placement import plan_placement
+from roundledger.owner.setup.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+)
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import AuditPolicy, PolicyV2, sign_manifest
 from roundledger.server.config import read_key_file, read_manifest

@@ -15,7 +15,7 @@ from tests.support.runs import TEST_TEXT
 
 def test_a_complete_run_invites_only_for_audits(tmp_path, monkeypatch):
     monkeypatch.setattr("roundledger.owner.requests.STATUS_TIMEOUT_MS", 60_000)
-    monkeypatch.setattr("roundledger.owner.creation.load_default_text", lambda: TEST_TEXT)
+    monkeypatch.setattr("roundledger.owner.setup.creation.load_default_text", lambda: TEST_TEXT)
     path = create_small_run(tmp_path / "old", last_round=1, replica_count=1).directory.path
     with start_cluster(path):
         run_json("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")

@@ -5,13 +5,13 @@ import re
 import pytest
 from msgspec.structs import asdict, replace
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
 from roundledger.owner.forecast.disks import forecast_disks
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.resources import forecast_resources
 from roundledger.owner.forecast.simulation import FleetSimulation
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.setup.settings import RoundSettings, RunSettings
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_UPDATE_CODEC
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings

@@ -13,18 +13,23 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.cli.orders import issue_order, query_cluster
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
-from roundledger.owner import handover
-from roundledger.owner.creation import create_run
-from roundledger.owner.inheritance import InheritedParticipant, write_inheritance
-from roundledger.owner.orders import fetch_orders
-from roundledger.owner.parent import ParentRun
+from roundledger.owner.ordering.orders import fetch_orders
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import issue_orders
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.parent import ParentRun
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.owner.succession import handover
+from roundledger.owner.succession.inheritance import InheritedParticipant, write_inheritance
 from roundledger.owner.takedown import ancestors as parent_exclusions
 from roundledger.owner.takedown.planner import TakedownPlanner, build_exclusion
 from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
@@ -39,7 +44,7 @@ from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSe
 from roundledger.server.config import NodeSettings
 from roundledger.storage.local_files import read_file
 from roundledger.storage.settings_files import read_settings
-from roundledger.verify.ancestry import AncestorSources, fetch_ancestry
+from roundledger.verify.evidence.ancestry import AncestorSources, fetch_ancestry
 from tests.support.commands import (
     create_small_run,
     list_orders,
@@ -116,7 +121,7 @@ def issue_after_the_end(old, action):
 def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
     with monkeypatch.context() as patch:
         error = ConfigurationError("the plug-in varies")
-        patch.setattr("roundledger.owner.unsigned_run.verify_plugin", Mock(side_effect=error))
+        patch.setattr("roundledger.owner.setup.unsigned_run.verify_plugin", Mock(side_effect=error))
         assert_refused_before_the_end(old, new, "the plug-in varies")
 
     original_call = Session.call_replica
@@ -454,7 +459,7 @@ def test_shared_text_of_an_ancestor_refuses_no_later_successor(old, new, tmp_pat
         (tmp_path / "text").write_text(TEXT[:10_000] + LICENSE)
         assert_refused_before_the_end(new, tmp_path / "third", "no final round")
         monkeypatch.setattr(
-            "roundledger.verify.ancestry._fetch_parent", AsyncMock(return_value=None)
+            "roundledger.verify.evidence.ancestry._fetch_parent", AsyncMock(return_value=None)
         )
         command = "hand-over", new, tmp_path / "third", "--skip-ancestors"
         assert "excluded data" in run_command(*command).stderr.splitlines()[-1]
@@ -562,7 +567,9 @@ def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):
 
 def test_continuation_names_an_ancestor_without_a_certificate(old, new, tmp_path, monkeypatch):
     run_json("hand-over", old, new)
-    monkeypatch.setattr("roundledger.verify.ancestry._fetch_parent", AsyncMock(return_value=None))
+    monkeypatch.setattr(
+        "roundledger.verify.evidence.ancestry._fetch_parent", AsyncMock(return_value=None)
+    )
     with start_cluster(new):
         join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
         with start_command(tmp_path / "next-host.log", *join):
@@ -595,7 +602,7 @@ def test_continuation_refuses_the_certificates_that_its_parent_revoked(
     options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
     Owner(old).directory.revoke_certificates(revoked := {("replica-0", 1)})
     create_trust = Mock(wraps=ServerTrust)
-    monkeypatch.setattr("roundledger.client.connection.ServerTrust", create_trust)
+    monkeypatch.setattr("roundledger.client.calls.connection.ServerTrust", create_trust)
     run_json("init", new, *options)
     assert [call.args[2:] for call in create_trust.call_args_list] == [(revoked,)]
 

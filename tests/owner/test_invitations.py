@@ -6,8 +6,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from roundledger.client.invitation import format_invitation, parse_invitation
-from roundledger.owner.signing import Owner
+from roundledger.client.enrollment.invitation import format_invitation, parse_invitation
+from roundledger.owner.ordering.signing import Owner
 from roundledger.protocol.enrollment import build_enrollment, verify_enrollment
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.signatures import SigningKey

@@ -7,17 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.cli.orders import query_cluster
-from roundledger.client.invitation import format_invitation, parse_invitation
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.enrollment.invitation import format_invitation, parse_invitation
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import open_session
-from roundledger.owner.signing import Owner
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import SigningKey
-from roundledger.verify.findings import verify_evidence
-from roundledger.verify.proof_files import read_proof_file
+from roundledger.verify.evidence.findings import verify_evidence
+from roundledger.verify.evidence.proof_files import read_proof_file
 from tests.support.commands import create_small_run, run_failing, run_json, start_cluster
 from tests.support.runs import derive_key
 

@@ -6,13 +6,13 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from roundledger.owner.credentials import (
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.servers.credentials import (
     read_key_generation,
     read_peer_certificates,
     rotate_node_keys,
 )
-from roundledger.owner.referees import create_referee, record_membership
-from roundledger.owner.signing import Owner
+from roundledger.owner.servers.referees import create_referee, record_membership
 from roundledger.server.membership import Membership
 from tests.replica.test_referee_membership import build_state
 from tests.support.commands import (

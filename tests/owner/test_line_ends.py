@@ -4,8 +4,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.owner.creation import create_run, read_text
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run, read_text
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.owner.takedown.documents import DocumentRecord, save_documents
 from roundledger.owner.takedown.excluded_data import ExcludedDataError, check_fingerprints
 from roundledger.owner.takedown.fingerprints import build_fingerprint

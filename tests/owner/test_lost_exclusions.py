@@ -5,8 +5,13 @@ from contextlib import contextmanager
 
 import pytest
 
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from tests.owner.test_hand_over import TEXT, fetch_parent
 from tests.support.commands import run_command, run_failing, run_json, start_cluster
 from tests.support.restores import imitate_volume_snapshot

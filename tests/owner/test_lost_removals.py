@@ -2,8 +2,8 @@
 
 import shutil
 
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RunSettings, TrainingSettings
 from tests.owner.test_hand_over import DOCUMENT, TEXT
 from tests.support.commands import run_json, start_cluster, wait_for_status
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.cli.orders import query_cluster
-from roundledger.owner.signing import Owner, read_order_file, write_order_file
+from roundledger.owner.ordering.signing import Owner, read_order_file, write_order_file
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Order, Pause, Resume, Revoke
@@ -103,7 +103,7 @@ def test_submit_presents_the_credential_of_the_owner(tmp_path, monkeypatch):
     async def record_credential(session, orders):
         credentials.append(session.transport.credential)
 
-    monkeypatch.setattr("roundledger.owner.orders.submit_signed_orders", record_credential)
+    monkeypatch.setattr("roundledger.owner.ordering.orders.submit_signed_orders", record_credential)
     run_json("submit", tmp_path / "run", tmp_path / "order")
     assert credentials == [owner.format_credential()]
 

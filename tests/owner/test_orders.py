@@ -6,7 +6,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.harness.behaviors import Equivocate
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -14,9 +14,9 @@ from roundledger.protocol.errors import ForkError
 from roundledger.protocol.manifest import Policy, PolicyV2
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.training.synthetic import SyntheticProgram
-from roundledger.verify.certificates import check_succession
-from roundledger.verify.export import export_run
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.evidence.certificates import check_succession
+from roundledger.verify.exporting.export import export_run
 from tests.client.scenarios import ROUND_MS
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.owner.parent import ParentRun
+from roundledger.owner.setup.parent import ParentRun
 from roundledger.protocol.errors import ConfigurationError
 
 

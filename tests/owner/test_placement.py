@@ -2,8 +2,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.owner.placement import choose_aggregator_count, choose_stripe_count, plan_placement
-from roundledger.owner.settings import ClusterSettings
+from roundledger.owner.setup.placement import (
+    choose_aggregator_count,
+    choose_stripe_count,
+    plan_placement,
+)
+from roundledger.owner.setup.settings import ClusterSettings
 
 
 def test_referee_machines_run_only_referees():

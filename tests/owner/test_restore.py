@@ -8,11 +8,16 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.history import select_round
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
-from roundledger.owner.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.certificates import CertificateEvidence, Cosignature
 from roundledger.protocol.closing import ClosingReason, verify_closing
 from roundledger.protocol.errors import ConfigurationError
@@ -22,9 +27,9 @@ from roundledger.protocol.orders import ExcludeData, Pause
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.server.config import NodeDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
-from roundledger.verify.checkpoint_files import load_checkpoint
-from roundledger.verify.checkpoint_source import read_source, write_source
-from roundledger.verify.proof_files import read_proof_file, write_proof_file
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints.checkpoint_source import read_source, write_source
+from roundledger.verify.evidence.proof_files import read_proof_file, write_proof_file
 from tests.audits.test_revision import build_final_slot, build_finalization
 from tests.ledger.test_related_runs import AUDITOR, RunScript
 from tests.support.commands import (

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.servers.credentials import read_peer_certificates, rotate_node_keys
 from roundledger.protocol.orders import Pause
 from tests.support.commands import (
     create_small_run,

@@ -3,8 +3,8 @@
 from contextlib import ExitStack
 
 from roundledger.ledger.retirement import UNSETTLED_REASON
-from roundledger.owner import retirement
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.succession import retirement
 from roundledger.protocol.closing import ClosingReason, verify_closing
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file

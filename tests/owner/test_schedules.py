@@ -5,12 +5,12 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.reader import Reader
-from roundledger.owner.creation import create_run
+from roundledger.client.calls.reader import Reader
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.parent import ParentRun
-from roundledger.owner.settings import RunSettings, ScheduleSettings, TrainingSettings
-from roundledger.owner.successor_draft import apply_signed_terms
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.parent import ParentRun
+from roundledger.owner.setup.settings import RunSettings, ScheduleSettings, TrainingSettings
+from roundledger.owner.succession.successor_draft import apply_signed_terms
 from roundledger.protocol.errors import ConfigurationError
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import (

@@ -7,8 +7,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from roundledger.client.link_tokens import parse_link_token
-from roundledger.owner.application_files import read_invite_ids
+from roundledger.client.enrollment.link_tokens import parse_link_token
+from roundledger.owner.enrollment.application_files import read_invite_ids
 from roundledger.protocol.enrollment import build_invite_id, format_invite_id
 from roundledger.protocol.errors import ConfigurationError
 from tests.owner.test_restore import create_synthetic_run, pause_after_round

@@ -5,11 +5,16 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.creation import create_run, format_run_file
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.fixed_settings import check_fixed_settings
-from roundledger.owner.handover import build_successor_settings
-from roundledger.owner.settings import CodecSettings, ModelSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run, format_run_file
+from roundledger.owner.setup.fixed_settings import check_fixed_settings
+from roundledger.owner.setup.settings import (
+    CodecSettings,
+    ModelSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.owner.succession.handover import build_successor_settings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import CodecName
 from roundledger.storage.settings_files import read_settings

@@ -5,7 +5,7 @@ from itertools import chain
 
 import pytest
 
-from roundledger.owner.stripe_plans import plan_balance, plan_drain
+from roundledger.owner.servers.stripe_plans import plan_balance, plan_drain
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.layout import compute_stripe_groups
 

@@ -8,14 +8,14 @@ import tomllib
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.credentials import (
+from roundledger.owner.servers.credentials import (
     read_certified_host,
     reissue_server_identity,
     rotate_node_keys,
 )
-from roundledger.owner.handover import build_successor_settings
-from roundledger.owner.placement import plan_placement
-from roundledger.owner.successor_cluster import apply_deployment
+from roundledger.owner.setup.placement import plan_placement
+from roundledger.owner.succession.handover import build_successor_settings
+from roundledger.owner.succession.successor_cluster import apply_deployment
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import (
     create_small_run,

@@ -2,8 +2,8 @@
 
 import pytest
 
-from roundledger.owner.creation import format_run_file
-from roundledger.owner.settings import CodecSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import format_run_file
+from roundledger.owner.setup.settings import CodecSettings, RunSettings, TrainingSettings
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_UPDATE_CODEC,

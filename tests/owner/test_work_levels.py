@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import RunSettings
-from roundledger.owner.successor_draft import apply_signed_terms
+from roundledger.owner.setup.settings import RunSettings
+from roundledger.owner.succession.successor_draft import apply_signed_terms
 from roundledger.protocol.amendments import TrainingChange
 from roundledger.protocol.orders import AmendTraining
 from roundledger.storage.settings_files import read_settings

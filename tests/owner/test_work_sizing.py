@@ -3,16 +3,16 @@
 import msgspec
 import pytest
 
-from roundledger.client.machine_report import DeviceSpeed, MachineReport
+from roundledger.client.local.machine_report import DeviceSpeed, MachineReport
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import (
+from roundledger.owner.setup.settings import (
     AuditSettings,
     CodecSettings,
     RoundSettings,
     RunSettings,
     TrainingSettings,
 )
-from roundledger.owner.work_sizing import WorkSizer, describe_size
+from roundledger.owner.setup.work_sizing import WorkSizer, describe_size
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import CodecName
 from tests.support.commands import run_command, run_failing, run_json

@@ -3,12 +3,12 @@
 import asyncio
 from functools import partial
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
-from roundledger.client.reference import fetch_base_weights
-from roundledger.client.responder import DisputeResponder
-from roundledger.client.runner import ProgramRunner
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.duties.context import ParticipantContext, ParticipantSettings, RunResources
+from roundledger.client.duties.responder import DisputeResponder
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.reference import fetch_base_weights
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.protocol.api import participation
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.entries import RecordVerdict

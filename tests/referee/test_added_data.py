@@ -25,8 +25,8 @@ from roundledger.training.execution import CorruptInputError, execute_contributi
 from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.sequential import SequentialRun
 from roundledger.training.trace import list_operation_chunks, verify_chunks
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import build_decoder_recipe, wait_for_completion
 from tests.referee.scenarios import ManualAuditor
 from tests.referee.test_amended_training import CHEATER, HOSTS, LAST_ROUND, create_decoder_cluster

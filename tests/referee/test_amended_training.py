@@ -18,8 +18,8 @@ from roundledger.training.dataset import WholeDataset
 from roundledger.training.exclusions import ChunkMap
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
 from tests.referee.scenarios import ManualAuditor, record_verdicts
 from tests.referee.test_mistakes import FULL_AUDITS

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from roundledger.client.auditor import fetch_challenge_outcome
+from roundledger.client.duties.auditor import fetch_challenge_outcome
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.history import Offence

@@ -5,10 +5,10 @@ from contextlib import suppress
 
 import pytest
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import ReferenceMismatchError, verify_against_references
+from roundledger.client.calls.reader import Reader
+from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.harness.behaviors import CorruptOperation
-from roundledger.owner.parent import find_disputed_round
+from roundledger.owner.setup.parent import find_disputed_round
 from roundledger.protocol.errors import VerificationError
 from roundledger.training.execution import execute_contribution
 from tests.client.scenarios import ROUND_MS, wait_for_completion

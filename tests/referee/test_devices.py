@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from roundledger.client.worker import ProbeSlot, VerifyProgram
-from roundledger.client.worker_process import WorkerProcess
+from roundledger.client.execution.worker import ProbeSlot, VerifyProgram
+from roundledger.client.execution.worker_process import WorkerProcess
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.server.referee.confirmer import ProcessConfirmer

@@ -48,7 +48,7 @@ def challenge_without_exclusion(prepare=lambda cluster: None):
 
 
 def test_correct_host_that_answers_every_question_is_not_convicted(monkeypatch):
-    monkeypatch.setattr("roundledger.client.responder.MappedDataset", type(None))
+    monkeypatch.setattr("roundledger.client.duties.responder.MappedDataset", type(None))
 
     def slow_referee(cluster):
         cluster.nodes["referee-0"].engine.pace = lambda job: 10

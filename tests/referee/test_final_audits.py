@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from roundledger.client.auditor import Auditor
+from roundledger.client.duties.auditor import Auditor
 from roundledger.client.events import AuditPassed, ChallengeOpened
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.orders import EndRun
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import ROUND_MS, create_cluster, wait_for_completion
 from tests.replica.test_due_rechecks import convict_participants, submit_order
 

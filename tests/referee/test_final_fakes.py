@@ -6,11 +6,11 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import ReferenceMismatchError, verify_against_references
+from roundledger.client.calls.reader import Reader
+from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.faulty_program import corrupt_operation
-from roundledger.owner.parent import find_disputed_round
+from roundledger.owner.setup.parent import find_disputed_round
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.entries import RecordEquivocation
@@ -301,7 +301,7 @@ def test_referee_with_a_wrong_plugin_release_convicts_nobody_after_a_removal():
 @pytest.fixture
 def no_final_references(monkeypatch):
     """As when the latest final contributions read removed data, or have no standing pass."""
-    monkeypatch.setattr("roundledger.client.reference.MAX_SEARCHED_ROUNDS", 0)
+    monkeypatch.setattr("roundledger.client.execution.reference.MAX_SEARCHED_ROUNDS", 0)
 
 
 @pytest.mark.usefixtures("plugin_referee", "no_final_references")
@@ -390,7 +390,9 @@ def test_hand_over_waits_for_a_referee_that_reproduces_no_party():
 
 @pytest.mark.usefixtures("plugin_referee")
 def test_hand_over_waits_while_the_referee_has_drawn_only_some_references(monkeypatch):
-    monkeypatch.setattr("roundledger.client.reference.shuffle_by_executor", lambda items, _: items)
+    monkeypatch.setattr(
+        "roundledger.client.execution.reference.shuffle_by_executor", lambda items, _: items
+    )
     cluster = test_mistakes.create_audited_cluster(host_count=7)
 
     async def run_scenario():

@@ -17,8 +17,8 @@ from roundledger.protocol.probation import RequestTrial
 from roundledger.server.referee.cases import Case, list_cases
 from roundledger.server.referee.late_audits import list_last_audits
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.audits.test_presumptions import run_incident
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.ledger.script import LedgerScript, compute_result

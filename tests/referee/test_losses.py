@@ -1,6 +1,6 @@
 import asyncio
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.server.referee.losses import LossRecorder
 from roundledger.training.dataset import WholeDataset

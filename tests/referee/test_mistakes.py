@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client.events import DisputeLeft
-from roundledger.client.reference import ReferenceMismatchError
+from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.errors import CorruptMemoryError
@@ -222,7 +222,7 @@ def test_nan_loss_is_reported_and_does_not_end_the_referee(monkeypatch):
 
 
 def test_version_1_run_detects_another_release_of_a_plugin_by_a_final_contribution(monkeypatch):
-    for module in ("client.participant", "server.referee.conviction_guard"):
+    for module in ("client.duties.participant", "server.referee.conviction_guard"):
         monkeypatch.setattr(f"roundledger.{module}.is_built_in", lambda name: False)
     cluster = create_audited_cluster(Policy, window_ms=0)
 

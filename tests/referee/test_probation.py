@@ -1,14 +1,14 @@
 """A faulty machine in a simulated cluster: its client continues by itself, once."""
 
+from roundledger.client.duties.participant import Departure
 from roundledger.client.events import ProgressChanged
-from roundledger.client.participant import Departure
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.scripted import ParticipantEnded
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.probation import ProbationStatus
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.referee.test_mistakes import (
     FULL_AUDITS,

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner.parent import find_disputed_round
+from roundledger.owner.setup.parent import find_disputed_round
 from roundledger.protocol.api.nodes import PROPOSE, REEXECUTE_STRIPE, ProposeRequest
 from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.manifest import Policy

@@ -30,8 +30,8 @@ from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.server.replica.request_checks import check_request
 from roundledger.training.dataset import count_chunks, hash_chunk
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_evidence import get_detector
 from tests.audits.script import AuditScript

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.owner.parent import find_disputed_round
+from roundledger.owner.setup.parent import find_disputed_round
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
 from tests.client.scenarios import ROUND_MS
@@ -87,7 +87,7 @@ def test_built_in_referee_tests_itself_although_every_round_is_final(is_referee_
 
 def test_built_in_referee_finds_an_honest_header_without_a_recheck(monkeypatch):
     monkeypatch.setattr("roundledger.server.referee.conviction_guard.MIN_MASS_CONVICTION_COUNT", 1)
-    monkeypatch.setattr("roundledger.client.reference.MAX_SEARCHED_ROUNDS", 0)
+    monkeypatch.setattr("roundledger.client.execution.reference.MAX_SEARCHED_ROUNDS", 0)
     cluster = create_single_auditor_cluster(host_count=2)
 
     async def run_scenario():

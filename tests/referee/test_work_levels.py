@@ -18,8 +18,8 @@ from roundledger.training.exclusions import ChunkMap
 from roundledger.training.execution import execute_contribution
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,
@@ -220,7 +220,7 @@ def test_host_that_ignores_its_level_is_refused_and_not_convicted(monkeypatch):
         fleet.start_processes()
         return await wait_for_completion(fleet.cluster)
 
-    monkeypatch.setattr("roundledger.client.host.confirm_level", confirm_lower_level)
+    monkeypatch.setattr("roundledger.client.duties.host.confirm_level", confirm_lower_level)
     assert not get_convictions(fleet.cluster.loop.run(run_scenario()))
     assert fleet.upper_hosts[2] == FAST and fleet.list_final_hosts()[1] == SLOW
 

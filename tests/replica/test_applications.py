@@ -7,8 +7,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.applications import send_application
-from roundledger.owner.sign_up import approve_keys, fetch_queue
+from roundledger.client.enrollment.applications import send_application
+from roundledger.owner.enrollment.sign_up import approve_keys, fetch_queue
 from roundledger.protocol.api import admission
 from roundledger.protocol.api.participation import ENROLL, SUBMIT_ORDER, EnrollRequest, OrderRequest
 from roundledger.protocol.applications import MachineSummary, sign_application

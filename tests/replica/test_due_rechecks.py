@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
-from roundledger.owner.parent import find_disputed_round
+from roundledger.owner.setup.parent import find_disputed_round
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.disputes import GET_REFEREE_INSTANCE
 from roundledger.protocol.api.nodes import ProposeRequest

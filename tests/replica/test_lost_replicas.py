@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from roundledger.consensus.membership import DeclaredLoss
-from roundledger.owner.lost_replicas import declare_lost
+from roundledger.owner.servers.lost_replicas import declare_lost
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.lost_replicas import (
     DECLARE_LOST,

@@ -16,7 +16,7 @@ from roundledger.server.replica.peer_api import COSIGN_ROUND
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.history import DETAILS_DIRECTORY, TOTALS_DIRECTORY
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
-from roundledger.verify.certificates import verify_certificate, verify_inclusion_proof
+from roundledger.verify.evidence.certificates import verify_certificate, verify_inclusion_proof
 from tests.replica.cluster import AUDITOR, HOSTS, ReplicaCluster
 from tests.simulation.loop import wait_until
 from tests.support.runs import derive_key

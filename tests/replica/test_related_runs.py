@@ -14,9 +14,9 @@ from roundledger.protocol.history import Conviction, Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.related_runs import KeyVerdict
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
-from roundledger.verify.ancestry import AncestorSources, fetch_ancestry
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.evidence.ancestry import AncestorSources, fetch_ancestry
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.related_runs import build_successor, sign_closing, sign_report

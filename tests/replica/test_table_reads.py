@@ -5,7 +5,7 @@ from collections import Counter
 from roundledger.ledger.table.layout import MISSING, RowSet
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
-from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.owner.setup.settings import RoundSettings, RunSettings
 from roundledger.server.replica.api import final_pages, table_reads
 from tests.replica.services import ScriptedReplica
 

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.consensus.settings import LogSettings
-from roundledger.owner.lost_replicas import declare_lost
-from roundledger.owner.replica_changes import ReplicaChanger
+from roundledger.owner.servers.lost_replicas import declare_lost
+from roundledger.owner.servers.replica_changes import ReplicaChanger
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
 from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
@@ -20,7 +20,7 @@ from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.node_table import write_node_set
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.evidence.certificates import verify_certificate
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.nodes import build_addition, build_removal, build_voter_change

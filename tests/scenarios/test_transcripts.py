@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from roundledger.client.host import build_header
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.duties.host import build_header
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.api.reads import LIST_ROUNDS, RoundsRead

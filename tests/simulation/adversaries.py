@@ -3,8 +3,8 @@
 import asyncio
 from contextlib import suppress
 
-from roundledger.client.host import build_header
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.duties.host import build_header
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.harness.behaviors.base import Behavior, RoundRangeBehavior, RunnerWrapper
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.amendments import get_work_factor

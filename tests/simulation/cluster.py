@@ -18,13 +18,13 @@ from collections import namedtuple
 from contextlib import nullcontext, suppress
 from random import Random
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.calls.node_urls import NodeFollower
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.enrollment.invitation import Invitation
 from roundledger.client.events import RequestFailed, ServersChanged
-from roundledger.client.invitation import Invitation
-from roundledger.client.node_urls import NodeFollower
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.execution.compute import ComputeEngine
 from roundledger.harness.observer import LedgerObserver
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.peer_transport import RECONNECT_INTERVAL_MS

@@ -7,7 +7,7 @@ import asyncio
 from contextlib import contextmanager, suppress
 
 from roundledger.consensus.status import ReplicaState
-from roundledger.owner.lost_replicas import declare_lost
+from roundledger.owner.servers.lost_replicas import declare_lost
 from roundledger.protocol import entries
 from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.replies import RequestError

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 from itertools import count
 
-from roundledger.owner.replica_changes import ReplicaChanger
+from roundledger.owner.servers.replica_changes import ReplicaChanger
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.ledger_identity.markers import write_floor

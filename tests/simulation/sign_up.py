@@ -8,10 +8,10 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from roundledger.client.applications import fetch_approved_invite, send_application
-from roundledger.client.profiles import publish_profile
+from roundledger.client.enrollment.applications import fetch_approved_invite, send_application
+from roundledger.client.enrollment.profiles import publish_profile
 from roundledger.concurrency import TaskScope, retry_until_success, run_concurrently
-from roundledger.owner.sign_up import approve_keys, fetch_queue
+from roundledger.owner.enrollment.sign_up import approve_keys, fetch_queue
 from roundledger.protocol.api.admission import GET_PROFILE
 from roundledger.protocol.api.browsing import PageRead
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest

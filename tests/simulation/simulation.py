@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from roundledger.client.certificate_store import CertificateStore
+from roundledger.client.successors.certificate_store import CertificateStore
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_STATUS

@@ -3,7 +3,7 @@
 from functools import partial
 
 from roundledger.ledger.groups import holds_stripes
-from roundledger.owner.stripe_plans import plan_balance, plan_drain
+from roundledger.owner.servers.stripe_plans import plan_balance, plan_drain
 from roundledger.protocol.groups import AdvanceMove, GroupPlan, PlaceStripes
 from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.rpc import NodeRole

@@ -11,7 +11,7 @@ from unittest.mock import patch
 
 import pytest
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from tests.simulation.checkers import ViolationError
 from tests.simulation.recorder import check_recorded_calls
 from tests.simulation.scenario import Scenario

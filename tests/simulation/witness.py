@@ -5,7 +5,7 @@ from collections import Counter
 from contextlib import suppress
 from functools import partial
 
-from roundledger.client.context import RunResources
+from roundledger.client.duties.context import RunResources
 from roundledger.concurrency import retry_until_success
 from roundledger.protocol.api.stripes import GET_OPTIMIZER
 from roundledger.protocol.replies import Position, RequestError, UnavailableError

@@ -20,8 +20,8 @@ from roundledger.protocol.orders import (
     Revoke,
 )
 from roundledger.protocol.replies import InvalidRequestError, RequestError
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.simulation.checkers import ViolationError, require_equal
 from tests.simulation.configuration import draw_audit_policy
 from tests.simulation.simulation import POLL_INTERVAL_MS, PROGRESS_TIMEOUT_MS

@@ -4,7 +4,7 @@ from random import Random
 import pytest
 from aiohttp import test_utils, web
 
-from roundledger.client.shard_mirror import ShardMirror
+from roundledger.client.download.shard_mirror import ShardMirror
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.storage.dataset_shards import ShardedDataset, write_shards

@@ -16,10 +16,10 @@ import pytest
 from roundledger.cli.main import main
 from roundledger.cli.orders import query_cluster
 from roundledger.harness.processes import start_child
-from roundledger.owner.creation import create_run
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.orders import fetch_orders
-from roundledger.owner.settings import (
+from roundledger.owner.ordering.orders import fetch_orders
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     ClusterSettings,
     RoundSettings,
     RunSettings,

@@ -1,6 +1,6 @@
 """Sign-up links of a `KeyedRun`, and the enrollments and applications of their keys."""
 
-from roundledger.client.link_tokens import LinkToken, PartySeeds
+from roundledger.client.enrollment.link_tokens import LinkToken, PartySeeds
 from roundledger.protocol.api import admission
 from roundledger.protocol.applications import (
     ApplicationForm,

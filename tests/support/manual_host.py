@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from roundledger.client.host import build_header
+from roundledger.client.duties.host import build_header
 from roundledger.protocol.api import (
     disputes,
     fingerprints,

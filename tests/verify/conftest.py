@@ -12,8 +12,8 @@ from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import AuditPolicy, Coverage
-from roundledger.verify import export_ledger
-from roundledger.verify.export import export_run
+from roundledger.verify.exporting import export_ledger
+from roundledger.verify.exporting.export import export_run
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,
@@ -138,6 +138,6 @@ def export_copy(finished_run, tmp_path):
 def split_export(finished_run, tmp_path, monkeypatch):
     """An export whose ledger segments are short enough to have snapshots between them."""
     monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", 2000)
-    monkeypatch.setattr("roundledger.verify.snapshots.UPDATE_BYTES_DIVISOR", 32)
+    monkeypatch.setattr("roundledger.verify.replaying.snapshots.UPDATE_BYTES_DIVISOR", 32)
     finished_run.query_cluster(export_run, tmp_path / "split")
     return tmp_path / "split"

@@ -11,17 +11,17 @@ from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import ParentLink, PolicyV2, sign_manifest
 from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import Signed
-from roundledger.verify import ancestry as ancestry_module
-from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
-from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.fetch import (
+from roundledger.verify.checkpoints.fetch import (
     CheckpointRefusedError,
     FetchedCheckpoint,
     Selection,
     _check_ancestry,
 )
-from roundledger.verify.findings import _describe_certificate
-from roundledger.verify.model_card import describe_ancestry
+from roundledger.verify.checkpoints.model_card import describe_ancestry
+from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.evidence import ancestry as ancestry_module
+from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry, fetch_ancestry
+from roundledger.verify.evidence.findings import _describe_certificate
 from tests.support.runs import build_test_run, derive_key
 from tests.verify.conftest import FAKE_ROUND
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.lineage import Lineage
+from roundledger.client.download.lineage import Lineage
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import Header, Slot
@@ -17,8 +17,13 @@ from roundledger.protocol.history import (
     StruckContribution,
 )
 from roundledger.protocol.signatures import Signed
-from roundledger.verify.bases import RetainedCommit, RoundBases, TaintCheck, describe_bases
-from roundledger.verify.ledger_scan import find_base_path
+from roundledger.verify.replaying.bases import (
+    RetainedCommit,
+    RoundBases,
+    TaintCheck,
+    describe_bases,
+)
+from roundledger.verify.replaying.ledger_scan import find_base_path
 from tests.support.runs import build_test_run
 
 ZERO = bytes(32)

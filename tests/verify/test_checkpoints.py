@@ -12,7 +12,7 @@ from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from roundledger.harness.behaviors import CorruptOperation
-from roundledger.owner.parent import load_parent_checkpoint
+from roundledger.owner.setup.parent import load_parent_checkpoint
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -23,13 +23,17 @@ from roundledger.protocol.replies import Position
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
-from roundledger.verify.checkpoint_directory import FILE_NAMES, verify_companion_files
-from roundledger.verify.checkpoint_files import load_checkpoint, save_checkpoint
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.findings import verify_file
-from roundledger.verify.generation import generate_text
-from roundledger.verify.model_card import describe_audits, describe_withdrawal, format_model_card
+from roundledger.verify.checkpoints.checkpoint_directory import FILE_NAMES, verify_companion_files
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint, save_checkpoint
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.checkpoints.generation import generate_text
+from roundledger.verify.checkpoints.model_card import (
+    describe_audits,
+    describe_withdrawal,
+    format_model_card,
+)
+from roundledger.verify.evidence.findings import verify_file
+from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
 from tests.referee.scenarios import ManualAuditor
 from tests.simulation.cluster import SimulatedCluster

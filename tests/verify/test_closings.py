@@ -10,10 +10,10 @@ from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.closing_files import write_closing_file
-from roundledger.verify.ancestry import AncestorSources
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.findings import refresh_from_successor, verify_file
+from roundledger.verify.evidence.ancestry import AncestorSources
+from roundledger.verify.evidence.findings import refresh_from_successor, verify_file
 from tests.client.scenarios import start_auditors, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop

@@ -12,11 +12,11 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.entries import Entry, RevealBeacon
 from roundledger.protocol.errors import VerificationError
 from roundledger.storage.local_files import write_file
-from roundledger.verify.draws import SpanDraws
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.export_index import write_index
-from roundledger.verify.replay import replay_export
-from roundledger.verify.snapshots import Snapshot
+from roundledger.verify.exporting.export_directory import open_export
+from roundledger.verify.exporting.export_index import write_index
+from roundledger.verify.replaying.draws import SpanDraws
+from roundledger.verify.replaying.replay import replay_export
+from roundledger.verify.replaying.snapshots import Snapshot
 from tests.support.commands import run_command
 from tests.verify.test_selective_replay import selective_run  # noqa: F401
 

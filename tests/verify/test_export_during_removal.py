@@ -11,8 +11,8 @@ from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.training.dataset import count_chunks, hash_chunk
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,

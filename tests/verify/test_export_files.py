@@ -12,16 +12,16 @@ from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.storage.local_files import write_record_file
 from roundledger.training.codecs import create_codec
 from roundledger.verify import downloads
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import (
+from roundledger.verify.evidence.proof_files import write_proof_file
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import (
     ExportDirectory,
     open_export,
     read_object,
     split_update,
     sum_update_file,
 )
-from roundledger.verify.export_index import read_index, read_snapshot_index
-from roundledger.verify.proof_files import write_proof_file
+from roundledger.verify.exporting.export_index import read_index, read_snapshot_index
 from tests.support.runs import build_test_run
 
 

@@ -14,10 +14,10 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import write_file
 from roundledger.training.layout import get_update_bytes
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.export_index import read_snapshot_index, write_index
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export
+from roundledger.verify.exporting.export_index import read_snapshot_index, write_index
+from roundledger.verify.replaying.replay import replay_export
 from tests.verify.conftest import ROUND_COUNT
 from tests.verify.test_replay import read_files
 

@@ -4,8 +4,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from roundledger.verify import spans
-from roundledger.verify.replay import replay_export
+from roundledger.verify.replaying import spans
+from roundledger.verify.replaying.replay import replay_export
 
 
 def test_span_runs_at_most_twice_however_many_claims_name_its_rounds(finished_run, monkeypatch):

@@ -12,11 +12,11 @@ from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed
-from roundledger.verify.certificates import VerifiedCertificate, check_succession
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.findings import verify_file
+from roundledger.verify.evidence.certificates import VerifiedCertificate, check_succession
+from roundledger.verify.evidence.findings import verify_file
+from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import create_cluster, start_auditors
 
 

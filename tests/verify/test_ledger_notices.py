@@ -13,13 +13,13 @@ from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.findings import refresh_findings, verify_evidence
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.evidence.certificates import verify_certificate
+from roundledger.verify.evidence.findings import refresh_findings, verify_evidence
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import create_cluster, start_auditors
 from tests.support.runs import derive_key
 from tests.verify.conftest import ROUND_COUNT

@@ -8,9 +8,9 @@ import pytest
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,

@@ -21,10 +21,10 @@ from roundledger.protocol.manifest import PolicyV2, sign_manifest
 from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
-from roundledger.verify.absence import fetch_absence_evidence
-from roundledger.verify.certificates import verify_certificate
-from roundledger.verify.findings import refresh_findings, verify_evidence, verify_file
-from roundledger.verify.proof_files import ProofFile, read_proof_file, write_proof_file
+from roundledger.verify.evidence.absence import fetch_absence_evidence
+from roundledger.verify.evidence.certificates import verify_certificate
+from roundledger.verify.evidence.findings import refresh_findings, verify_evidence, verify_file
+from roundledger.verify.evidence.proof_files import ProofFile, read_proof_file, write_proof_file
 from tests.dispute.test_game import get_decoder_fixture
 from tests.support.games import EXECUTOR
 from tests.support.mutation import mutate_message

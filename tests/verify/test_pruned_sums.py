@@ -10,9 +10,9 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.training.sum_coding import encode_sum
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export, sum_update_file
-from roundledger.verify.replay import ReexecutionMismatchError, replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export, sum_update_file
+from roundledger.verify.replaying.replay import ReexecutionMismatchError, replay_export
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
 from tests.support.commands import run_command
 from tests.support.convictions import get_convictions

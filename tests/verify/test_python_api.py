@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 import roundledger
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.network.http_mapping import format_target
 
 

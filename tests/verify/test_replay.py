@@ -22,13 +22,13 @@ from roundledger.protocol.errors import (
 )
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.replies import UnavailableError
-from roundledger.verify import export_ledger, export_updates
-from roundledger.verify.export import LOCK_NAME, export_run
-from roundledger.verify.export_directory import ExportDirectory, open_export
-from roundledger.verify.export_index import write_index
-from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
-from roundledger.verify.replay import ReexecutionMismatchError, replay_export
+from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.exporting import export_ledger, export_updates
+from roundledger.verify.exporting.export import LOCK_NAME, export_run
+from roundledger.verify.exporting.export_directory import ExportDirectory, open_export
+from roundledger.verify.exporting.export_index import write_index
+from roundledger.verify.replaying.replay import ReexecutionMismatchError, replay_export
 from tests.support.commands import run_command
 from tests.support.runs import build_test_run, derive_key
 from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT

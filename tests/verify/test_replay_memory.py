@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 
-from roundledger.verify import job_runner, jobs
-from roundledger.verify.replay import ReexecutionMismatchError, replay_export
+from roundledger.verify.replaying import job_runner, jobs
+from roundledger.verify.replaying.replay import ReexecutionMismatchError, replay_export
 
 
 @pytest.mark.parametrize("reexecute", [False, True])

@@ -16,16 +16,16 @@ from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.losses import RoundLoss, describe_loss
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.signatures import SigningKey
-from roundledger.verify import fetch as fetch_module
-from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
-from roundledger.verify.checkpoint_directory import verify_companion_files
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints import fetch as fetch_module
+from roundledger.verify.checkpoints.checkpoint_directory import verify_companion_files
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.checkpoints.model_card import format_model_card
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.export import export_run
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.model_card import format_model_card
-from roundledger.verify.proof_files import EquivocationEvidence, write_proof_file
-from roundledger.verify.replay import replay_export
+from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry, fetch_ancestry
+from roundledger.verify.evidence.proof_files import EquivocationEvidence, write_proof_file
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import start_auditors, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop
@@ -119,7 +119,7 @@ def answer_for_ancestors(monkeypatch, *certificates):
     async def fetch_parent(link, *_):
         return next((item for item in certificates if item.run.run_id == link.run_id), None)
 
-    monkeypatch.setattr("roundledger.verify.ancestry._fetch_parent", fetch_parent)
+    monkeypatch.setattr("roundledger.verify.evidence.ancestry._fetch_parent", fetch_parent)
 
 
 @pytest.mark.parametrize(

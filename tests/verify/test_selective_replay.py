@@ -15,11 +15,11 @@ from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2, Rederivation
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
-from roundledger.verify.export import export_run
-from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.findings import verify_evidence
+from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
+from roundledger.verify.evidence.findings import verify_evidence
+from roundledger.verify.exporting.export import export_run
 from roundledger.verify.programs import load_verified_program
-from roundledger.verify.replay import replay_export
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import (
     ROUND_MS,
     build_decoder_recipe,
@@ -152,7 +152,7 @@ def test_another_release_of_the_program_accuses_nobody():
 
 
 def test_draws_are_checked_across_spans(selective_run, tmp_path, monkeypatch):
-    monkeypatch.setattr("roundledger.verify.export_ledger.SEGMENT_BYTES", 500)
+    monkeypatch.setattr("roundledger.verify.exporting.export_ledger.SEGMENT_BYTES", 500)
     selective_run.query_cluster(export_run, tmp_path)
     assert replay_export(tmp_path) == replay_export(selective_run.export)
 

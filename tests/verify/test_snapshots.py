@@ -6,12 +6,12 @@ from roundledger.ledger.snapshots import encode_canonical_state
 from roundledger.ledger.state import decode_state
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import RoundledgerError, VerificationError
-from roundledger.verify import replay
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import open_export
-from roundledger.verify.export_index import read_snapshot_index, write_index
-from roundledger.verify.replay import replay_export
-from roundledger.verify.snapshots import (
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import open_export
+from roundledger.verify.exporting.export_index import read_snapshot_index, write_index
+from roundledger.verify.replaying import replay
+from roundledger.verify.replaying.replay import replay_export
+from roundledger.verify.replaying.snapshots import (
     Snapshot,
 )
 

@@ -13,9 +13,9 @@ from roundledger.protocol.api.reads import GET_ROUND, RoundRead
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
-from roundledger.verify.export import export_run
-from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.replay import replay_export
+from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.referee.scenarios import ManualAuditor, fetch_task
 from tests.support.convictions import get_convictions
@@ -64,7 +64,7 @@ def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path,
     def decode_as_version_2(data):
         return replace(decode_state(data), manifest=build_test_run(PolicyV2()).run.manifest)
 
-    monkeypatch.setattr("roundledger.verify.replay.decode_state", decode_as_version_2)
+    monkeypatch.setattr("roundledger.verify.replaying.replay.decode_state", decode_as_version_2)
     with pytest.raises(VerificationError, match="contradicts the fields reexecuted_count"):
         replay_export(root)
 

@@ -10,11 +10,11 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.orders import HandOver, Order, Pause
 from roundledger.protocol.replies import UnavailableError
-from roundledger.verify import fetch as fetch_module
-from roundledger.verify.certificates import verify_handover
+from roundledger.verify.checkpoints import fetch as fetch_module
+from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.findings import verify_file
+from roundledger.verify.evidence.certificates import verify_handover
+from roundledger.verify.evidence.findings import verify_file
 from tests.client.scenarios import create_cluster, start_auditors, wait_for_completion
 from tests.support.runs import derive_key
 from tests.verify.conftest import FinishedRun

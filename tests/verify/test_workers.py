@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT
-from roundledger.verify.replay import replay_export
+from roundledger.verify.replaying.replay import replay_export
 from tests.verify.conftest import LATE_CHEATER
 from tests.verify.test_replay import forge_command, forge_export
 from tests.verify.test_snapshots import forge_snapshot, remove_participants
@@ -17,7 +17,8 @@ from tests.verify.test_snapshots import forge_snapshot, remove_participants
 SCRIPT = """
 import os, pathlib, psutil, signal, sys, threading
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.verify import jobs, replay
+from roundledger.verify.replaying import jobs
+from roundledger.verify.replaying import replay
 replay.choose_process_count = lambda *_: 3
 {setup}
 try:

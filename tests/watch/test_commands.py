@@ -12,8 +12,13 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from roundledger.harness.behaviors import CorruptOperation
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol.errors import VerificationError
 from tests.cluster.support import start_test_run
 from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
@@ -161,7 +166,9 @@ def test_wrong_key_ends_the_command_only_before_the_run_has_answered(witnessed, 
     assert "key" in run_failing("watch", url, "--owner-key", "0" * 64, *options)
     run_json("watch", url, "--owner-key", key, *options, "--once")
     assert "another owner key" in run_failing("watch", url, "--owner-key", "0" * 64, *options)
-    with patch("roundledger.client.connection.verify_manifest", side_effect=VerificationError("x")):
+    with patch(
+        "roundledger.client.calls.connection.verify_manifest", side_effect=VerificationError("x")
+    ):
         assert run_command("watch", *witnessed.options, *options, "--once").returncode == 5
 
 

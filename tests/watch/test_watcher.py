@@ -7,7 +7,7 @@ from dataclasses import replace as replace_fields
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.ledger.state import create_state, encode_state
 from roundledger.protocol.api.attestations import LedgerNoticeRead
@@ -22,8 +22,8 @@ from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.orders import Order, Reinstate
 from roundledger.server.referee import fake_reports
 from roundledger.verify.downloads import fetch_cosigned_notice
-from roundledger.verify.findings import verify_evidence
-from roundledger.verify.forks import Anchor, ForkEvidence
+from roundledger.verify.evidence.findings import verify_evidence
+from roundledger.verify.evidence.forks import Anchor, ForkEvidence
 from roundledger.verify.watch import watcher as watcher_module
 from roundledger.verify.watch.feed import ProvedForkError, confirm_anchor, fetch_batch
 from roundledger.verify.watch.ledger_check import LedgerCheck

@@ -19,7 +19,7 @@ from roundledger.cli.output import print_lines, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
 
 app = typer.Typer()
 
@@ -32,10 +32,10 @@ _SUBMIT_STEP = "Then pass the file to `roundledger submit`."
 
 
 def _apply_run_file(directory: Path, command: str, output: Path | None, as_json: bool) -> None:
-    from roundledger.owner import amendments
-    from roundledger.owner.fixed_settings import check_fixed_settings
-    from roundledger.owner.settings import RunSettings
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering import amendments
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.setup.fixed_settings import check_fixed_settings
+    from roundledger.owner.setup.settings import RunSettings
     from roundledger.protocol.orders import AmendTraining
     from roundledger.storage.settings_files import read_settings
 
@@ -105,9 +105,9 @@ def add_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Write the directory of a new referee, and admit it without restarting any node."""
-    from roundledger.owner.orders import fetch_orders
-    from roundledger.owner.referees import create_referee, find_unconfirmed_referee
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.orders import fetch_orders
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.referees import create_referee, find_unconfirmed_referee
 
     owner = Owner(directory)
     prepare_signing(owner, output)
@@ -130,8 +130,8 @@ def remove_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Make every node refuse a referee, for good."""
-    from roundledger.owner.referees import plan_offline_removal, plan_removal
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.referees import plan_offline_removal, plan_removal
 
     owner = Owner(directory)
     prepare_signing(owner, output)
@@ -150,12 +150,12 @@ def replace_node_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Replace the keys of a node whose directory leaked, and name the secrets that remain."""
-    from roundledger.owner.credentials import (
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.credentials import (
         list_kept_secrets,
         read_key_generation,
         rotate_node_keys,
     )
-    from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
     if output is None and node.startswith("replica-"):
@@ -178,8 +178,8 @@ def replace_beacon(
     as_json: JsonOption = False,
 ) -> None:
     """Start a new beacon chain before the current one ends."""
-    from roundledger.owner.credentials import rotate_beacon
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.credentials import rotate_beacon
 
     owner = Owner(directory)
     prepare_signing(owner, output)
@@ -192,9 +192,9 @@ def reissue_certificate(
     directory: RunDirectoryArgument, node: _NodeArgument, as_json: JsonOption = False
 ) -> None:
     """Certify a node for its new host name in urls.toml."""
-    from roundledger.owner.credentials import reissue_server_identity
-    from roundledger.owner.referees import share_referee_addresses
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.credentials import reissue_server_identity
+    from roundledger.owner.servers.referees import share_referee_addresses
 
     owner = Owner(directory)
     with owner.lock_files():
@@ -212,7 +212,7 @@ def print_mirror_signature(
     as_json: JsonOption = False,
 ) -> None:
     """Sign the URL from which clients download deltas and weights."""
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.server.aggregator.settings import sign_mirror_url
 
     owner = Owner(directory)

@@ -67,16 +67,16 @@ def download_checkpoint(
 
     Without --round, it follows each hand-over to the latest run.
     """
-    from roundledger.verify.fetch import Selection, fetch_checkpoint
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS
-    from roundledger.verify.model_card import (
+    from roundledger.verify.checkpoints.fetch import Selection, fetch_checkpoint
+    from roundledger.verify.checkpoints.model_card import (
         NON_FINAL_WARNING,
         describe_ancestry,
         describe_audits,
         describe_ending,
         describe_losses,
     )
-    from roundledger.verify.witnesses import parse_witness_policy
+    from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS
+    from roundledger.verify.evidence.witnesses import parse_witness_policy
 
     ancestors = parse_ancestor_sources(
         ancestor_urls, ancestor_keys, closing_paths, allows_fork=allow_advisory
@@ -138,8 +138,8 @@ def sample_text(
     as_json: JsonOption = False,
 ) -> None:
     """Sample text from a checkpoint."""
-    from roundledger.verify.checkpoint_files import load_checkpoint
-    from roundledger.verify.generation import generate_text
+    from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
+    from roundledger.verify.checkpoints.generation import generate_text
 
     loaded, prompt_bytes = load_checkpoint(checkpoint, owner_key=None), os.fsencode(prompt)
     directory = checkpoint if checkpoint.is_dir() else checkpoint.parent

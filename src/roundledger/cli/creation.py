@@ -24,8 +24,8 @@ from roundledger.cli.sizing_options import AdmittedShareOption, MachineReportsOp
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.owner.settings import RunSettings
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.setup.settings import RunSettings
     from roundledger.protocol.manifest import Manifest
 
 _UNCHECKED_PARENT = (
@@ -95,9 +95,9 @@ def initialize_run(
 
     If that file does not exist, it is written from the options and the defaults.
     """
-    from roundledger.owner.creation import create_run, format_run_file
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.setup.creation import create_run, format_run_file
+    from roundledger.owner.setup.settings import RunSettings
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 
@@ -172,7 +172,12 @@ def initialize_run(
 def _size_work(
     settings: RunSettings, paths: list[Path] | None, admitted_share: float | None
 ) -> RunSettings:
-    from roundledger.owner.work_sizing import WorkSizer, apply_size, describe_size, read_reports
+    from roundledger.owner.setup.work_sizing import (
+        WorkSizer,
+        apply_size,
+        describe_size,
+        read_reports,
+    )
 
     size = WorkSizer(settings, read_reports(paths or ())).choose_size(admitted_share)
     print_notes(describe_size(size))
@@ -185,8 +190,8 @@ def _resolve_source(name: str | None) -> str | None:
 
 
 def _build_defaults(checkpoint: Path | None, owner_key: str | None) -> RunSettings:
-    from roundledger.owner.parent import load_parent_checkpoint
-    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.setup.parent import load_parent_checkpoint
+    from roundledger.owner.setup.settings import RunSettings
 
     if checkpoint is None or owner_key is None:
         return RunSettings()
@@ -310,8 +315,8 @@ def create_invites(
 
     Keep the id of each, by which `revoke` names it.
     """
-    from roundledger.client.invitation import format_invitation
-    from roundledger.owner.signing import Owner
+    from roundledger.client.enrollment.invitation import format_invitation
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.storage.local_files import write_file
 
     check_new_file(output)

@@ -26,7 +26,7 @@ def run_demo(
 
     from roundledger.cli.demo_view import TerminalDemoView
     from roundledger.harness import demo
-    from roundledger.owner.creation import read_text
+    from roundledger.owner.setup.creation import read_text
     from roundledger.training.dataset import load_default_text
 
     settings = demo.DemoSettings(host_count=hosts, round_count=rounds, cheater_count=cheaters)

@@ -13,8 +13,8 @@ from roundledger.cli.output import ExitStatus, escape_text, print_report
 from roundledger.cli.participate import CacheLimit, CpuCores, Device
 
 if TYPE_CHECKING:
-    from roundledger.client.machine_report import MachineReport
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
+    from roundledger.client.local.machine_report import MachineReport
     from roundledger.protocol.manifest import Run
 
 
@@ -27,10 +27,10 @@ def check_machine(
     as_json: JsonOption = False,
 ) -> None:
     """Check whether this machine can contribute to a run, and how fast. It needs no invite."""
-    from roundledger.client.examination import describe_work, examine_machine
-    from roundledger.client.machine import Machine
-    from roundledger.client.reader import Reader
-    from roundledger.client.saved_options import VolunteerOptions
+    from roundledger.client.calls.reader import Reader
+    from roundledger.client.local.examination import describe_work, examine_machine
+    from roundledger.client.local.machine import Machine
+    from roundledger.client.local.saved_options import VolunteerOptions
 
     async def fetch_work(session: Session, run: Run) -> tuple[Run, MachineReport]:
         return run, await describe_work(Reader(session), run)

@@ -13,9 +13,9 @@ from roundledger.cli.options import parse_owner_key
 from roundledger.cli.output import ExitStatus, create_retry_printer, print_error
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
     from roundledger.protocol.manifest import Run
-    from roundledger.verify.ancestry import AncestorSources, Ancestry
+    from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry
     from roundledger.verify.reporting import ProgressCallback
 
 T = TypeVar("T")
@@ -65,7 +65,7 @@ def parse_ancestor_sources(
     from roundledger.network.tls import normalize_url
     from roundledger.protocol.signatures import parse_public_key
     from roundledger.storage.closing_files import read_closing_file
-    from roundledger.verify.ancestry import AncestorSources
+    from roundledger.verify.evidence.ancestry import AncestorSources
 
     owner_keys = [parse_public_key(key, "--ancestor-key") for key in keys or ()]
     closings = list(map(read_closing_file, closing_paths or ()))
@@ -83,7 +83,7 @@ def exit_on_fork(ancestry: Ancestry) -> None:
 def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:
     import asyncio
 
-    from roundledger.client.connection import connect_run
+    from roundledger.client.calls.connection import connect_run
 
     async def run_query() -> T:
         async with connect_run(

@@ -24,7 +24,7 @@ from roundledger.cli.output import ExitStatus, print_report
 from roundledger.network.runtime import count_usable_cores
 
 if TYPE_CHECKING:
-    from roundledger.verify.replay import ReplayReport
+    from roundledger.verify.replaying.replay import ReplayReport
 
 ExportArgument = Annotated[Path, typer.Argument(help="The directory of the export.")]
 
@@ -47,9 +47,9 @@ def download_export(
 
     The exit status is 3 if the export is complete, but its round has an advisory or is withdrawn.
     """
-    from roundledger.verify.export import export_run
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS
-    from roundledger.verify.model_card import describe_ancestry, describe_audits
+    from roundledger.verify.checkpoints.model_card import describe_ancestry, describe_audits
+    from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS
+    from roundledger.verify.exporting.export import export_run
 
     with show_progress("Exporting rounds") as report_progress:
         export = partial(
@@ -107,7 +107,7 @@ def replay_directory(
 
     The exit status is 1 on any mismatch, and 3 if the ledger is valid but has an advisory.
     """
-    from roundledger.verify.replay import replay_export
+    from roundledger.verify.replaying.replay import replay_export
 
     with show_progress("Replaying rounds") as report_progress:
         report = replay_export(
@@ -156,7 +156,7 @@ def replay_directory(
 
 
 def _format_report(report: ReplayReport) -> list[str]:
-    from roundledger.verify.model_card import (
+    from roundledger.verify.checkpoints.model_card import (
         describe_advisory,
         describe_ancestry,
         describe_withdrawal,

@@ -49,12 +49,12 @@ def hand_over_run(
 
     Running volunteers join the successor as soon as its nodes are up.
     """
-    from roundledger.owner.creation import create_run, format_run_file
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.handover import Predecessor, fetch_successor_draft
-    from roundledger.owner.settings import RunSettings
-    from roundledger.owner.signing import Owner
-    from roundledger.owner.successor_cluster import copy_archive_secrets
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.setup.creation import create_run, format_run_file
+    from roundledger.owner.setup.settings import RunSettings
+    from roundledger.owner.succession.handover import Predecessor, fetch_successor_draft
+    from roundledger.owner.succession.successor_cluster import copy_archive_secrets
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 

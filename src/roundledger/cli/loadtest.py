@@ -40,7 +40,7 @@ def run_loadtest(
 
     from roundledger.harness.loadtest.runner import create_scenario_run, run_scenario
     from roundledger.harness.loadtest.scenario import read_scenario
-    from roundledger.owner.creation import read_text_files
+    from roundledger.owner.setup.creation import read_text_files
     from roundledger.protocol.encoding import convert_to_json
 
     if attach and (create_only or directory is None):

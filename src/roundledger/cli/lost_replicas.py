@@ -12,7 +12,7 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
 
 
 def declare_replicas_lost(
@@ -24,8 +24,8 @@ def declare_replicas_lost(
 
     That replica counts among the minority that may lose data until it returns or is replaced.
     """
-    from roundledger.owner.lost_replicas import declare_lost
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.lost_replicas import declare_lost
     from roundledger.protocol.nodes import parse_node_name
     from roundledger.protocol.rpc import NodeRole
 

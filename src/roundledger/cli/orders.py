@@ -14,9 +14,9 @@ from roundledger.cli.output import create_retry_printer, escape_text, print_repo
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.api.fingerprints import SealedFingerprints
     from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.replies import Position
@@ -83,7 +83,7 @@ def issue_order(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
 
     owner = Owner(directory)
     prepare_signing(owner, output)
@@ -97,7 +97,7 @@ def sign_or_issue(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    from roundledger.owner.orders import issue_actions
+    from roundledger.owner.ordering.orders import issue_actions
 
     if output:
         save_orders(
@@ -120,7 +120,7 @@ def save_orders(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    from roundledger.owner.signing import write_order_file
+    from roundledger.owner.ordering.signing import write_order_file
 
     orders = [owner.sign_order(action) for action in actions]
     owner.save_number("order-number", orders[-1].body.sequence_number)
@@ -137,8 +137,8 @@ def submit_and_report(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
-    from roundledger.owner.orders import describe_order
-    from roundledger.owner.referees import record_membership
+    from roundledger.owner.ordering.orders import describe_order
+    from roundledger.owner.servers.referees import record_membership
     from roundledger.owner.takedown.documents import save_applied_ranges
     from roundledger.protocol.orders import ExcludeData
 
@@ -177,7 +177,7 @@ def _upload_fingerprints(directory: RunDirectory, fingerprints: _Fingerprints) -
 
 def report_other_runs(directory: RunDirectory, action: Action) -> None:
     """Call it after the order, so that either it or a concurrent `hand-over` sees the other."""
-    from roundledger.owner.orders import fetch_orders
+    from roundledger.owner.ordering.orders import fetch_orders
     from roundledger.protocol.orders import (
         ExcludeData,
         HandOver,

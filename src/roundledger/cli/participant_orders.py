@@ -18,7 +18,7 @@ from roundledger.cli.orders import (
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.protocol.orders import InviteSelection
 
@@ -95,7 +95,7 @@ def hide_names(
 
 def parse_link_id(text: str, owner_key: bytes) -> bytes:
     """Accept the link itself too."""
-    from roundledger.client.link_tokens import parse_link_token
+    from roundledger.client.enrollment.link_tokens import parse_link_token
     from roundledger.protocol.enrollment import parse_invite_id
 
     if "rl1_" in text.lower():
@@ -106,7 +106,7 @@ def parse_link_id(text: str, owner_key: bytes) -> bytes:
 
 
 def select_invites(directory: Path, arguments: Sequence[str]) -> InviteSelection:
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.enrollment import INVITE_ID_PREFIX, LINK_ID_PREFIX, parse_invite_id
     from roundledger.protocol.orders import InviteSelection
 
@@ -141,7 +141,7 @@ def fetch_indexes(directory: Path, arguments: Sequence[str]) -> tuple[Participan
 
 
 def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
-    from roundledger.owner.signing import MAX_PARTICIPANTS_PER_ORDER
+    from roundledger.owner.ordering.signing import MAX_PARTICIPANTS_PER_ORDER
     from roundledger.protocol.identifiers import ParticipantIndex
 
     indexes: set[int] = set()

@@ -20,24 +20,24 @@ from roundledger.cli.output import ExitStatus, create_retry_printer, print_error
 from roundledger.cli.participant_view import ParticipantView, create_views
 from roundledger.cli.stop_signals import run_until_stopped
 from roundledger.client import volunteer
-from roundledger.client.auditor import ChallengeOutcome
-from roundledger.client.connection import Connection
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.calls.connection import Connection
+from roundledger.client.calls.node_urls import add_replica_url
+from roundledger.client.duties.auditor import ChallengeOutcome
+from roundledger.client.duties.context import ParticipantSettings
+from roundledger.client.duties.participant import Departure
+from roundledger.client.enrollment.invitation import Invitation, parse_invitation
+from roundledger.client.enrollment.link_tokens import parse_link_token
+from roundledger.client.enrollment.sign_up import Applicant, summarize_machine
 from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
-from roundledger.client.invitation import Invitation, parse_invitation
-from roundledger.client.link_tokens import parse_link_token
-from roundledger.client.machine import Machine
-from roundledger.client.node_urls import add_replica_url
-from roundledger.client.participant import Departure
-from roundledger.client.saved_options import VolunteerOptions, load_options, save_options
-from roundledger.client.sign_up import Applicant, summarize_machine
-from roundledger.client.state_directory import (
+from roundledger.client.local.machine import Machine
+from roundledger.client.local.saved_options import VolunteerOptions, load_options, save_options
+from roundledger.client.local.state_directory import (
     find_latest_invitation,
     find_state_directory,
     get_key_path,
     list_invitations,
 )
-from roundledger.client.succession import SuccessorReplacedError, follow_successor
+from roundledger.client.successors.succession import SuccessorReplacedError, follow_successor
 from roundledger.concurrency import run_concurrently
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY

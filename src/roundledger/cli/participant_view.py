@@ -14,8 +14,8 @@ from rich.text import Text
 from roundledger.cli.output import escape_text
 from roundledger.cli.pace_diagnosis import PaceDiagnosis
 from roundledger.client import events
+from roundledger.client.duties.participant import Departure
 from roundledger.client.events import ParticipantEvent, ProgressChanged, SlotOutcome
-from roundledger.client.participant import Departure
 from roundledger.client.volunteer import ResourceLimits
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.identifiers import (

@@ -19,8 +19,8 @@ if TYPE_CHECKING:
     from roundledger.owner.forecast.disks import DiskForecast
     from roundledger.owner.forecast.pace import PaceLimit
     from roundledger.owner.forecast.resources import ResourceForecast
-    from roundledger.owner.settings import RunSettings
-    from roundledger.owner.work_sizing import WorkSize
+    from roundledger.owner.setup.settings import RunSettings
+    from roundledger.owner.setup.work_sizing import WorkSize
     from roundledger.protocol.recipe import Recipe
 
 MIN_DEFAULT_AUDITORS = 3
@@ -91,8 +91,13 @@ def plan_run(
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.pace import Links, compute_max_duty, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
-    from roundledger.owner.placement import MAX_PARAMETERS_PER_PROCESS
-    from roundledger.owner.work_sizing import WorkSizer, apply_size, describe_size, read_reports
+    from roundledger.owner.setup.placement import MAX_PARAMETERS_PER_PROCESS
+    from roundledger.owner.setup.work_sizing import (
+        WorkSizer,
+        apply_size,
+        describe_size,
+        read_reports,
+    )
     from roundledger.protocol.amendments import LOCAL_STEPS
 
     links = Links(downlink_mbit, uplink_mbit, server_mbit, aggregator_mbit)
@@ -209,10 +214,10 @@ def _read_run(source: Path | None) -> tuple[RunSettings, Recipe]:
     from msgspec.structs import replace
 
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.fixed_settings import check_fixed_settings
     from roundledger.owner.models import prepare_model
-    from roundledger.owner.placement import choose_aggregator_count
-    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.setup.fixed_settings import check_fixed_settings
+    from roundledger.owner.setup.placement import choose_aggregator_count
+    from roundledger.owner.setup.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
     if source is None:

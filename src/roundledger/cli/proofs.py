@@ -26,12 +26,12 @@ from roundledger.cli.output import ExitStatus, print_error, print_report
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
     from roundledger.protocol.manifest import Run
-    from roundledger.verify.ancestry import AncestorSources
-    from roundledger.verify.findings import Findings
-    from roundledger.verify.proof_files import Evidence
-    from roundledger.verify.witnesses import WitnessPolicy
+    from roundledger.verify.evidence.ancestry import AncestorSources
+    from roundledger.verify.evidence.findings import Findings
+    from roundledger.verify.evidence.proof_files import Evidence
+    from roundledger.verify.evidence.witnesses import WitnessPolicy
 
 
 def check_file(
@@ -53,8 +53,12 @@ def check_file(
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
     fork of its ledger, and 5 if no majority of replicas answered --url, or of witnesses cosigned.
     """
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS, FalseAccusationError, verify_file
-    from roundledger.verify.witnesses import parse_witness_policy
+    from roundledger.verify.evidence.findings import (
+        CHECK_DESCRIPTIONS,
+        FalseAccusationError,
+        verify_file,
+    )
+    from roundledger.verify.evidence.witnesses import parse_witness_policy
 
     policy = parse_witness_policy(witnesses or (), owner_witnesses)
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
@@ -98,7 +102,7 @@ def check_file(
 def _print_findings(
     findings: Findings, fields: Mapping[str, object], lines: Sequence[str], as_json: bool
 ) -> None:
-    from roundledger.verify.model_card import (
+    from roundledger.verify.checkpoints.model_card import (
         describe_ancestry,
         describe_audits,
         describe_ending,
@@ -132,7 +136,7 @@ def _print_findings(
 
 def _ask_replicas(findings: Findings, url: str) -> tuple[Findings, RoundledgerError | None]:
     """Return a server's failure instead of raising it: what the file proves still holds."""
-    from roundledger.verify.findings import refresh_findings, refresh_from_successor
+    from roundledger.verify.evidence.findings import refresh_findings, refresh_from_successor
 
     def ask_run(session: Session, run: Run) -> Awaitable[Findings]:
         is_own = run.run_id == findings.run.run_id
@@ -152,7 +156,7 @@ def _ask_ancestors(
 ) -> tuple[Findings, RoundledgerError | None]:
     import asyncio
 
-    from roundledger.verify.ancestry import fetch_ancestry
+    from roundledger.verify.evidence.ancestry import fetch_ancestry
 
     logged = findings.certificate.list_logged_ancestors() if findings.certificate else ()
     ancestry = asyncio.run(
@@ -171,7 +175,7 @@ def _ask_witnesses(
 ) -> tuple[Findings, RoundledgerError | None]:
     import asyncio
 
-    from roundledger.verify.witnesses import UnwitnessedError, fetch_note, read_note
+    from roundledger.verify.evidence.witnesses import UnwitnessedError, fetch_note, read_note
 
     if not findings.certificate:
         raise ConfigurationError(f"witnesses do not apply to a proof of {findings.kind}")
@@ -209,9 +213,9 @@ def download_proof(
     """
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.verify import downloads
-    from roundledger.verify.absence import fetch_absence_evidence
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_evidence
-    from roundledger.verify.proof_files import write_proof_file
+    from roundledger.verify.evidence.absence import fetch_absence_evidence
+    from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS, verify_evidence
+    from roundledger.verify.evidence.proof_files import write_proof_file
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
         if is_credit:

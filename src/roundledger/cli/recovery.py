@@ -14,9 +14,9 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 
 if TYPE_CHECKING:
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.recovery.history import RecoveredHistory
     from roundledger.owner.recovery.sources import Source
-    from roundledger.owner.signing import Owner
 
 
 def back_up_run(
@@ -28,8 +28,8 @@ def back_up_run(
 
     The run keeps training meanwhile. The backup holds the owner's key.
     """
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.recovery.backup import write_backup
-    from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
     report = query_cluster(owner.directory, lambda session: write_backup(session, owner, output))
@@ -75,13 +75,16 @@ def restore_run(
     """
     from tempfile import TemporaryDirectory
 
-    from roundledger.owner.creation import format_run_file
     from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.recovery.history import recover_history, select_round
     from roundledger.owner.recovery.restore import Restoration
-    from roundledger.owner.settings import RunSettings
-    from roundledger.owner.signing import Owner
-    from roundledger.owner.successor_cluster import check_settled_hosts, copy_archive_secrets
+    from roundledger.owner.setup.creation import format_run_file
+    from roundledger.owner.setup.settings import RunSettings
+    from roundledger.owner.succession.successor_cluster import (
+        check_settled_hosts,
+        copy_archive_secrets,
+    )
     from roundledger.storage.closing_files import PARENT_CLOSING_NAME
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings

@@ -20,7 +20,7 @@ def confirm_referee(
     for the fakes that keep volunteers from starting. With a wrong installation, it convicts
     honest keys.
     """
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.api.common import Empty
     from roundledger.protocol.api.disputes import GET_REFEREE_INSTANCE
     from roundledger.protocol.orders import ConfirmReferee

@@ -12,8 +12,8 @@ def retire_run(
 
     Its checkpoints, and those of its successor, can then be verified without its servers.
     """
-    from roundledger.owner import retirement
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.succession import retirement
     from roundledger.storage.closing_files import CLOSING_NAME
 
     owner = Owner(directory)

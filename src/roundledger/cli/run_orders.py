@@ -24,7 +24,7 @@ from roundledger.cli.output import escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
+    from roundledger.client.calls.session import Session
     from roundledger.owner.directory import RunDirectory
     from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.signatures import Signed
@@ -102,7 +102,7 @@ def withdraw_rounds(
 
 async def _check_recommended_round(session: Session, action: Action) -> None:
     """A notice stays in the certificates for good."""
-    from roundledger.client.reader import Reader
+    from roundledger.client.calls.reader import Reader
     from roundledger.protocol.identifiers import RoundNumber
     from roundledger.protocol.orders import Withdraw
 
@@ -128,12 +128,12 @@ def submit_order_file(
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
-    from roundledger.client.state_directory import read_record_kind
-    from roundledger.owner.amendments import check_remaining_rate
+    from roundledger.client.local.state_directory import read_record_kind
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.orders import present_credential, submit_signed_orders
-    from roundledger.owner.renumbering import sign_orders_again
-    from roundledger.owner.signing import (
+    from roundledger.owner.ordering.amendments import check_remaining_rate
+    from roundledger.owner.ordering.orders import present_credential, submit_signed_orders
+    from roundledger.owner.ordering.renumbering import sign_orders_again
+    from roundledger.owner.ordering.signing import (
         Owner,
         read_order_credential,
         read_order_file,

@@ -15,9 +15,9 @@ from roundledger.cli.stripe_moves import balance_stripes, drain_aggregators
 if TYPE_CHECKING:
     from pathlib import Path
 
-    from roundledger.client.session import Session
-    from roundledger.owner.replica_changes import ReplicaChanger
-    from roundledger.owner.signing import Owner
+    from roundledger.client.calls.session import Session
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.replica_changes import ReplicaChanger
 
 app = typer.Typer()
 app.command("balance")(balance_stripes)
@@ -36,14 +36,14 @@ class _Role(StrEnum):
 
 
 def open_owner(directory: Path) -> Owner:
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
 
     prepare_signing(owner := Owner(directory), None)
     return owner
 
 
 def _build_changer(session: Session, owner: Owner, timeout_seconds: float) -> ReplicaChanger:
-    from roundledger.owner.nodes import build_changer
+    from roundledger.owner.servers.nodes import build_changer
 
     return build_changer(
         session, owner, lambda cause: print_notes(f"Waiting: {cause}."), 1000 * timeout_seconds
@@ -61,7 +61,7 @@ def add_server(
     as_json: JsonOption = False,
 ) -> None:
     """Write the directory of a new node, and admit it without a vote or a stripe."""
-    from roundledger.owner.nodes import add_node
+    from roundledger.owner.servers.nodes import add_node
     from roundledger.protocol.rpc import NodeRole
 
     owner = open_owner(directory)
@@ -102,7 +102,7 @@ def remove_server(
     as_json: JsonOption = False,
 ) -> None:
     """Make every node and client refuse a replica or a drained aggregator, for good."""
-    from roundledger.owner.credentials import list_shared_secrets
+    from roundledger.owner.servers.credentials import list_shared_secrets
 
     owner, name = open_owner(directory), node.strip().lower()
     query_cluster(

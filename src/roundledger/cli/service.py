@@ -21,7 +21,7 @@ MAX_PAUSE_HOURS = 24 * 366
 
 
 def _find_command(state_directory: Path | None) -> tuple[Path, str]:
-    from roundledger.client.saved_options import find_options_path
+    from roundledger.client.local.saved_options import find_options_path
 
     path = find_options_path(state_directory, "join", "audit").resolve()
     return path.parent, path.stem
@@ -30,7 +30,7 @@ def _find_command(state_directory: Path | None) -> tuple[Path, str]:
 def _change_schedule(directory: Path, hours: str | None = None, **changes: int) -> None:
     from msgspec.structs import replace
 
-    from roundledger.client.service_schedule import parse_hours, read_schedule, write_schedule
+    from roundledger.client.local.service_schedule import parse_hours, read_schedule, write_schedule
 
     schedule = replace(read_schedule(directory), **changes)
     if hours is not None:
@@ -41,7 +41,7 @@ def _change_schedule(directory: Path, hours: str | None = None, **changes: int) 
 @app.command("install")
 def install_unit(hours: Hours = None, state_directory: StateDirectory = None) -> None:
     """Start a systemd user service, now and at each login. Repeat it to change the hours."""
-    from roundledger.client.service import install_service
+    from roundledger.client.local.service import install_service
 
     directory, command = _find_command(state_directory)
     _change_schedule(directory, hours)
@@ -56,7 +56,7 @@ def install_unit(hours: Hours = None, state_directory: StateDirectory = None) ->
 @app.command("uninstall")
 def uninstall_unit(state_directory: StateDirectory = None) -> None:
     """Stop and remove the service. Your key stays."""
-    from roundledger.client.service import uninstall_service
+    from roundledger.client.local.service import uninstall_service
 
     uninstall_service(_find_command(state_directory)[0])
     print_lines("The service is removed.")
@@ -95,7 +95,7 @@ def run_in_foreground(hours: Hours = None, state_directory: StateDirectory = Non
     from contextlib import suppress
 
     from roundledger.cli.stop_signals import run_until_stopped
-    from roundledger.client.service import run_service
+    from roundledger.client.local.service import run_service
 
     def print_line(line: str) -> None:
         with suppress(OSError):  # As for `join`, a closed output does not end the work.

@@ -20,9 +20,9 @@ from roundledger.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from collections.abc import Sequence
 
-    from roundledger.client.session import Session
-    from roundledger.owner.sign_up import WaitingKey
-    from roundledger.owner.signing import Owner
+    from roundledger.client.calls.session import Session
+    from roundledger.owner.enrollment.sign_up import WaitingKey
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.identifiers import ParticipantIndex
 
 MAX_DAYS = 3650
@@ -63,8 +63,8 @@ def create_link(
 ) -> None:
     """Print a link, which volunteers pass to `roundledger join`. This works offline."""
     from roundledger.cli.creation import select_role
-    from roundledger.client.link_tokens import format_link_token
-    from roundledger.owner.signing import Owner
+    from roundledger.client.enrollment.link_tokens import format_link_token
+    from roundledger.owner.ordering.signing import Owner
 
     if not 0 < days <= MAX_DAYS:
         raise ConfigurationError(f"--days must be above 0 and at most {MAX_DAYS}, not {days}")
@@ -90,8 +90,8 @@ def create_link(
 @app.command("links")
 def list_links(directory: RunDirectoryArgument, as_json: JsonOption = False) -> None:
     """List the links with which anybody has joined or applied."""
-    from roundledger.owner.sign_up import fetch_links
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.enrollment.sign_up import fetch_links
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.api.admission import LinkStatus
 
     keys = _fetch_keys(owner := Owner(directory))
@@ -134,8 +134,8 @@ def show_queue(
     as_json: JsonOption = False,
 ) -> None:
     """List the keys that wait for approval, the oldest first. Each states its own results."""
-    from roundledger.owner.application_files import describe_key, write_queue_file
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.enrollment.application_files import describe_key, write_queue_file
+    from roundledger.owner.ordering.signing import Owner
 
     check_new_file(output)
     all_keys = _fetch_keys(owner := Owner(directory))
@@ -178,10 +178,10 @@ def approve_applications(
     as_json: JsonOption = False,
 ) -> None:
     """Enroll waiting keys. Their `join` starts by itself. `revoke ID` refuses one instead."""
-    from roundledger.owner.application_files import read_invite_ids
-    from roundledger.owner.orders import present_credential
-    from roundledger.owner.sign_up import approve_keys, find_enrolled_indexes
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.enrollment.application_files import read_invite_ids
+    from roundledger.owner.enrollment.sign_up import approve_keys, find_enrolled_indexes
+    from roundledger.owner.ordering.orders import present_credential
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.enrollment import parse_invite_id
 
     if bool(invite_ids or file) == approves_all:
@@ -227,7 +227,7 @@ def close_link(
 ) -> None:
     """Admit no further key, and refuse those that wait. `revoke` also bars the admitted ones."""
     from roundledger.cli.participant_orders import parse_link_id
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.orders import InviteSelection, RevokeInvites
 
     link_id = parse_link_id(link, Owner(directory).key.public_key)
@@ -235,7 +235,7 @@ def close_link(
 
 
 def _fetch_keys(owner: Owner) -> list[WaitingKey]:
-    from roundledger.owner.sign_up import fetch_queue
+    from roundledger.owner.enrollment.sign_up import fetch_queue
 
     queue = query_cluster(
         owner.directory, lambda session: fetch_queue(session, owner.run, owner.key)

@@ -14,8 +14,8 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.invitation import Invitation
-    from roundledger.client.link_tokens import LinkToken
+    from roundledger.client.enrollment.invitation import Invitation
+    from roundledger.client.enrollment.link_tokens import LinkToken
     from roundledger.protocol.api.health import Problem
     from roundledger.protocol.api.reads import Status
 
@@ -35,9 +35,9 @@ def show_status(
     """Show the run's progress, the health of its nodes and what it is waiting for."""
     import asyncio
 
-    from roundledger.client.invitation import parse_invitation
-    from roundledger.client.link_tokens import parse_link_token
-    from roundledger.client.reader import Reader
+    from roundledger.client.calls.reader import Reader
+    from roundledger.client.enrollment.invitation import parse_invitation
+    from roundledger.client.enrollment.link_tokens import parse_link_token
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.requests import fetch_best_status
     from roundledger.protocol.encoding import convert_to_json
@@ -59,7 +59,7 @@ def show_status(
 
 
 async def _fetch_invited_status(invitation: Invitation | LinkToken) -> Status:
-    from roundledger.client.connection import connect_run
+    from roundledger.client.calls.connection import connect_run
 
     async with connect_run(
         invitation.replica_urls,

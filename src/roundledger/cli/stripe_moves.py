@@ -17,8 +17,8 @@ from roundledger.cli.output import print_report
 if TYPE_CHECKING:
     from pathlib import Path
 
-    from roundledger.client.session import Session
-    from roundledger.owner.stripe_moves import OrderedMoves
+    from roundledger.client.calls.session import Session
+    from roundledger.owner.servers.stripe_moves import OrderedMoves
     from roundledger.protocol.groups import MoveStatus
 
 PROGRESS_INTERVAL_SECONDS = 10
@@ -44,9 +44,9 @@ def drain_aggregators(
 
 
 def _move_stripes(directory: Path, drained_names: list[str], wait: bool, as_json: bool) -> None:
-    from roundledger.owner.nodes import synchronize_nodes
-    from roundledger.owner.signing import Owner
-    from roundledger.owner.stripe_moves import order_moves, wait_for_moves
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.servers.nodes import synchronize_nodes
+    from roundledger.owner.servers.stripe_moves import order_moves, wait_for_moves
     from roundledger.protocol.groups import format_aggregator_names
 
     prepare_signing(owner := Owner(directory), None)

@@ -25,8 +25,8 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.client.session import Session
-    from roundledger.owner.signing import Owner
+    from roundledger.client.calls.session import Session
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.fingerprints import Fingerprint
     from roundledger.owner.takedown.planner import TakedownPlanner
     from roundledger.protocol.takedowns import ChunkRange
@@ -64,7 +64,7 @@ def add_data(
 ) -> None:
     """Mix another dataset into the rounds that have not opened. This cannot be undone."""
     from roundledger.owner.added_data import DatasetAddition
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.protocol.added_data import MAX_WEIGHT_PPM
 
     if not 1 / MAX_WEIGHT_PPM <= weight <= 1:
@@ -124,7 +124,7 @@ def exclude_data(
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
     ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.documents import (
         DocumentRecord,
         save_applied_ranges,
@@ -180,7 +180,7 @@ def discard_exclusion(
 
     Successors may then train on its data.
     """
-    from roundledger.client.reader import Reader
+    from roundledger.client.calls.reader import Reader
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.takedown.documents import discard_record
     from roundledger.protocol.replies import UnavailableError
@@ -206,7 +206,7 @@ def remove_data(
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
-    from roundledger.owner.signing import Owner
+    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.shared_mirror import check_mirror_readers
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
@@ -271,7 +271,7 @@ def _parse_byte_ranges(directory: Path, texts: list[str]) -> list[range]:
 
 def _read_text_field(path: Path) -> str:
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.setup.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
     directory, model = RunDirectory(path), None

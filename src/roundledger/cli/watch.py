@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     import socket
 
     from roundledger.protocol.witnessing import WitnessKey
-    from roundledger.verify.checkpoint_files import LoadedCheckpoint
+    from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
     from roundledger.verify.watch.supervisor import Supervisor
 
 MAX_SAMPLE_COUNT = 100_000
@@ -83,7 +83,7 @@ def watch_run(
 
     from roundledger.network.tls import normalize_url
     from roundledger.storage.disk import lock_directory
-    from roundledger.verify.checkpoint_files import load_checkpoint
+    from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
     from roundledger.verify.watch.supervisor import Supervisor, SupervisorSettings, load_witness_key
     from roundledger.verify.watch.watcher import Depth, WatchSettings
 

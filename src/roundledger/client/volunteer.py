@@ -9,10 +9,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from roundledger.client.certificate_store import CertificateStore
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
-from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
+from roundledger.client.calls.key_generations import synchronize_generations
+from roundledger.client.calls.node_urls import UrlFollower, list_replica_urls, read_node_urls
+from roundledger.client.calls.session import Session
+from roundledger.client.download.weights_files import WeightsFiles
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.duties.participant import Participant
+from roundledger.client.duties.signing_history import SigningHistory
+from roundledger.client.enrollment.invitation import Invitation, parse_invitation
+from roundledger.client.enrollment.profiles import publish_profile
 from roundledger.client.events import (
     DisputeJoined,
     Enrolled,
@@ -21,23 +27,18 @@ from roundledger.client.events import (
     RequestFailed,
     ServersChanged,
 )
-from roundledger.client.hash_seeds import (
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.hash_seeds import (
     has_pinned_hash_seed,
     restart_command,
     restart_with_hash_seed,
 )
-from roundledger.client.invitation import Invitation, parse_invitation
-from roundledger.client.key_generations import synchronize_generations
-from roundledger.client.machine import Machine, MachinePlan
-from roundledger.client.machine import ResourceLimits as ResourceLimits
-from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
-from roundledger.client.participant import Participant
-from roundledger.client.profiles import publish_profile
-from roundledger.client.reinstallation import restart_when_restored, verify_restart
-from roundledger.client.runner import ProgramRunner
-from roundledger.client.session import Session
-from roundledger.client.signing_history import SigningHistory
-from roundledger.client.state_directory import (
+from roundledger.client.execution.reinstallation import restart_when_restored, verify_restart
+from roundledger.client.execution.runner import ProgramRunner
+from roundledger.client.execution.trace_files import TraceFiles
+from roundledger.client.local.machine import Machine, MachinePlan
+from roundledger.client.local.machine import ResourceLimits as ResourceLimits
+from roundledger.client.local.state_directory import (
     create_key,
     get_key_path,
     list_invitations,
@@ -45,16 +46,15 @@ from roundledger.client.state_directory import (
     repair_links,
     select_invitation,
 )
-from roundledger.client.succession import (
+from roundledger.client.successors.certificate_store import CertificateStore
+from roundledger.client.successors.succession import (
     SuccessorReplacedError,
     SuccessorWatcher,
     fetch_handover,
     fetch_unredeemed_handover,
     follow_successor,
 )
-from roundledger.client.trace_files import TraceFiles
-from roundledger.client.verdict_reports import VerdictReports
-from roundledger.client.weights_files import WeightsFiles
+from roundledger.client.successors.verdict_reports import VerdictReports
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import limit_loaded_thread_pools

@@ -7,9 +7,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from roundledger.client.context import ParticipantSettings
-from roundledger.client.transfers import Downloader
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.fleet import choose_process_count
@@ -20,8 +20,9 @@ from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.creation import create_run
-from roundledger.owner.settings import (
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import (
     DEFAULT_WINDOW_ROUNDS,
     AuditSettings,
     ClusterSettings,
@@ -29,7 +30,6 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
-from roundledger.owner.signing import Owner
 from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -44,8 +44,8 @@ from roundledger.training.program import Program
 from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.warmup import compile_kernels
 from roundledger.training.weights import Weights
-from roundledger.verify.export import export_run
-from roundledger.verify.replay import replay_export
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.replaying.replay import replay_export
 
 MAX_HOST_COUNT = 10_000
 MAX_ROUND_COUNT = 10_000

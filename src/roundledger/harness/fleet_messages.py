@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
+from roundledger.client.download.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.identifiers import (

@@ -9,11 +9,11 @@ from functools import partial
 from random import Random
 from weakref import WeakSet
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import RunResources
+from roundledger.client.calls.node_urls import NodeFollower
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.duties.context import RunResources
 from roundledger.client.events import RequestFailed, ServersChanged
-from roundledger.client.node_urls import NodeFollower
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.execution.compute import ComputeEngine
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet_messages import (
     Action,

@@ -5,13 +5,13 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from roundledger.client.connection import Connection, connect_run
+from roundledger.client.calls.connection import Connection, connect_run
 from roundledger.concurrency import TaskScope
 from roundledger.harness.cluster import RESTART_INTERVAL_SECONDS, ClusterError, LocalCluster
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.observer import LedgerObserver
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
 
 
 @dataclass(frozen=True)

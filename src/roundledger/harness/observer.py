@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 
-from roundledger.client.reader import Reader
+from roundledger.client.calls.reader import Reader
 from roundledger.ledger.state import LedgerState, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.contributions import Header

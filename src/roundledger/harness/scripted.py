@@ -6,12 +6,12 @@ from random import Random
 
 from msgspec import Struct
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.duties.context import ParticipantSettings, RunResources
+from roundledger.client.duties.participant import Departure, Participant
+from roundledger.client.enrollment.invitation import Invitation
 from roundledger.client.events import Event, ParticipantEvent
-from roundledger.client.invitation import Invitation
-from roundledger.client.participant import Departure, Participant
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.behaviors.base import (

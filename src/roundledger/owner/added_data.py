@@ -7,13 +7,13 @@ from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import run_concurrently
-from roundledger.owner.creation import read_text_files
-from roundledger.owner.orders import present_credential
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.orders import present_credential
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.creation import read_text_files
 from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
 from roundledger.owner.takedown.excluded_data import (
     ExcludedDataError,

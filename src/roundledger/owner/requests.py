@@ -5,12 +5,12 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import Random
 
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.session import Session
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.calls.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.orders import issue_actions, submit_signed_orders
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.orders import issue_actions, submit_signed_orders
+from roundledger.owner.ordering.signing import Owner
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.orders import Action, Order

@@ -6,10 +6,10 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import TypeVar
 
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
-from roundledger.client.reader import Reader, convert_integer
-from roundledger.client.session import Session
-from roundledger.client.transfers import Download, Downloader
+from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.calls.reader import Reader, convert_integer
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Download, Downloader
 from roundledger.protocol import entries
 from roundledger.protocol.amendments import select_training
 from roundledger.protocol.api.attestations import (
@@ -45,7 +45,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
 from roundledger.training.aggregation import count_optimizer_bytes
-from roundledger.verify.certificates import (
+from roundledger.verify.evidence.certificates import (
     VerifiedCertificate,
     check_current_certificate,
     check_ledger_position,
@@ -53,7 +53,7 @@ from roundledger.verify.certificates import (
     verify_certificate,
     verify_handover,
 )
-from roundledger.verify.proof_files import (
+from roundledger.verify.evidence.proof_files import (
     AmendedFraudEvidence,
     AttributedInclusion,
     ConvictionEvidence,

@@ -15,7 +15,7 @@ from transformers import LlamaConfig, LlamaForCausalLM
 
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.models.preparation import ModelPreparation
-from roundledger.owner.settings import ModelSettings, TrainingSettings
+from roundledger.owner.setup.settings import ModelSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.llama.windows import parse_windows
 from roundledger.training.registry import load_program

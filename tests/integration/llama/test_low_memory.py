@@ -10,7 +10,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from benchmarks import llama_identity, llama_models
-from roundledger.client import memory_budget
+from roundledger.client.execution import memory_budget
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.referee import memory as referee_memory

@@ -16,8 +16,8 @@ from transformers import AutoTokenizer, LlamaConfig, LlamaForCausalLM
 from roundledger.owner.models.configuration import parse_configuration
 from roundledger.owner.models.data_files import list_data_files
 from roundledger.owner.models.preparation import ModelPreparation
-from roundledger.owner.parent import ParentRun
-from roundledger.owner.settings import ModelSettings, TrainingSettings
+from roundledger.owner.setup.parent import ParentRun
+from roundledger.owner.setup.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import load_default_text

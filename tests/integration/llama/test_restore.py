@@ -2,7 +2,7 @@
 
 import shutil
 
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import load_default_text
 from tests.support.commands import (

@@ -15,9 +15,12 @@ from transformers import LlamaForCausalLM
 
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
-from roundledger.verify.bfloat16_weights import BFLOAT16_NAME
-from roundledger.verify.checkpoint_directory import read_model_file, write_checkpoint_directory
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoints.bfloat16_weights import BFLOAT16_NAME
+from roundledger.verify.checkpoints.checkpoint_directory import (
+    read_model_file,
+    write_checkpoint_directory,
+)
+from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
 from tests.integration.llama.test_creation import get_creation_error
 from tests.support.commands import run_failing, run_json, start_cluster
 from tests.support.restores import imitate_volume_snapshot

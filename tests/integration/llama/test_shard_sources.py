@@ -7,8 +7,8 @@ import pytest
 from aiohttp import test_utils, web
 
 from roundledger.harness.local_run import start_local_run
-from roundledger.owner import settings
-from roundledger.owner.creation import create_run
+from roundledger.owner.setup import settings
+from roundledger.owner.setup.creation import create_run
 from tests.cluster.support import TIMEOUT_SECONDS, ProcessRun
 from tests.support.commands import run_json
 from tests.support.runs import TEST_TEXT

@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from roundledger.owner.parent import ParentRun
+from roundledger.owner.setup.parent import ParentRun
 from roundledger.training.dataset import load_default_text
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import run_command, run_failing, run_json, start_command

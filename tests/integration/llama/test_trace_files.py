@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from roundledger.client.trace_files import TraceFiles
+from roundledger.client.execution.trace_files import TraceFiles
 from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.contributions import Slot
 from roundledger.training import step_trace

@@ -29,7 +29,7 @@ from roundledger.protocol.signatures import verify_signature
 from roundledger.server.aggregator.endpoints import FETCH_BACKUP
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import encode_sum
-from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.evidence.certificates import verify_certificate
 from tests.simulation.checkers import require_condition, require_equal
 from tests.simulation.checkers.durability import StripeSources
 

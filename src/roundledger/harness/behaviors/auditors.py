@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec import structs
 
-from roundledger.client.runner import ProgramRunner, SlotRunner
+from roundledger.client.execution.runner import ProgramRunner, SlotRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
     ForgerySender,

@@ -8,12 +8,12 @@ from typing import Any
 
 from msgspec import Struct
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import RunResources
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.duties.context import RunResources
 from roundledger.client.events import Event
-from roundledger.client.reader import Reader
-from roundledger.client.runner import SlotRunner
-from roundledger.client.session import Session
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.runner import SlotRunner
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest

@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from roundledger.client.host import build_header
-from roundledger.client.reader import Reader
-from roundledger.client.runner import ProgramRunner
+from roundledger.client.calls.reader import Reader
+from roundledger.client.duties.host import build_header
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
     FakeCreated,

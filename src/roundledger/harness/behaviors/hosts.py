@@ -6,7 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
 from roundledger.harness import faulty_program
 from roundledger.harness.behaviors.base import BehaviorContext
 from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingRunner

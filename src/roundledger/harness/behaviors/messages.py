@@ -5,8 +5,8 @@ from typing import Literal
 
 from msgspec import structs
 
-from roundledger.client.groups import GroupTransport
-from roundledger.client.reader import Reader
+from roundledger.client.calls.groups import GroupTransport
+from roundledger.client.calls.reader import Reader
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
     FakeCreated,

@@ -3,8 +3,8 @@
 from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
-from roundledger.client.groups import call_group
-from roundledger.client.reader import Reader
+from roundledger.client.calls.groups import call_group
+from roundledger.client.calls.reader import Reader
 from roundledger.concurrency import retry_until_success
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.api.stripes import GET_UPDATES, StripeUpload, UpdatesRead

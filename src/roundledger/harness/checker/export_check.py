@@ -12,8 +12,8 @@ from roundledger.harness.loadtest import history
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.manifest import verify_manifest
-from roundledger.verify.export_directory import ExportDirectory
-from roundledger.verify.replay import ReplayReport, replay_export
+from roundledger.verify.exporting.export_directory import ExportDirectory
+from roundledger.verify.replaying.replay import ReplayReport, replay_export
 
 
 def check_export(directory: Path, timeline: Timeline | None = None) -> list[Violation]:

@@ -16,7 +16,7 @@ from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.exporting.export_directory import ExportDirectory
 
 # The state after each commit of one round.
 _Runs = Mapping[RoundAttempt | None, SequentialRun]

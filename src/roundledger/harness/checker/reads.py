@@ -24,7 +24,7 @@ from roundledger.protocol.history import ChainLink
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.nodes import ChangeReplicas
 from roundledger.protocol.orders import ReplaceReplicaKey
-from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.evidence.certificates import verify_certificate
 
 MAX_CACHED_CERTIFICATES = 4096
 

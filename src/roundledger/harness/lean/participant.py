@@ -6,11 +6,11 @@ from contextlib import suppress
 from random import Random
 from typing import Protocol
 
-from roundledger.client.compute import ComputeJob, Purpose
-from roundledger.client.context import RunResources
+from roundledger.client.duties.context import RunResources
+from roundledger.client.duties.host import build_header
+from roundledger.client.duties.participant import Departure
 from roundledger.client.events import Enrolled, RequestFailed, WeightsLoaded
-from roundledger.client.host import build_header
-from roundledger.client.participant import Departure
+from roundledger.client.execution.compute import ComputeJob, Purpose
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
 from roundledger.harness.lean.calls import NodeCaller
 from roundledger.harness.lean.device import Device, Job

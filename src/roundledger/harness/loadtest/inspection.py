@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from random import Random
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.concurrency import run_concurrently
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.scenario import FaultKind
@@ -19,8 +19,8 @@ from roundledger.protocol.rpc import NodeRole, Transport
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.sum_coding import decode_sum
-from roundledger.verify.export_directory import ExportDirectory
-from roundledger.verify.export_updates import UPDATES_RANGE_BYTES
+from roundledger.verify.exporting.export_directory import ExportDirectory
+from roundledger.verify.exporting.export_updates import UPDATES_RANGE_BYTES
 
 REPAIR_TIMEOUT_MS = 60_000
 # A node must answer even if one of these is never undone.

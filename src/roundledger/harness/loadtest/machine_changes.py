@@ -4,14 +4,14 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.scenario import Fault, FaultKind
-from roundledger.owner.nodes import add_node, build_changer
-from roundledger.owner.signing import Owner
-from roundledger.owner.stripe_moves import order_moves, wait_for_moves
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.servers.nodes import add_node, build_changer
+from roundledger.owner.servers.stripe_moves import order_moves, wait_for_moves
 from roundledger.protocol.groups import MoveStatus
 from roundledger.protocol.rpc import NodeRole
 

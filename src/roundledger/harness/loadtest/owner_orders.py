@@ -2,11 +2,11 @@
 
 import asyncio
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from roundledger.harness.loadtest.machine_changes import MachineChanges
 from roundledger.harness.loadtest.scenario import MACHINE_CHANGE_KINDS, Fault, FaultKind
 from roundledger.harness.loadtest.sign_ups import sign_up_keys
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.identifiers import (

@@ -11,9 +11,9 @@ from random import Random
 
 import uvloop
 
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.context import RunResources
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.duties.context import RunResources
+from roundledger.client.execution.compute import ComputeEngine
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import BehaviorContext

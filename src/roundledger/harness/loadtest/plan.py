@@ -7,7 +7,7 @@ from random import Random
 
 from msgspec import Struct
 
-from roundledger.client.compute import ComputeJob, Purpose
+from roundledger.client.execution.compute import ComputeJob, Purpose
 from roundledger.harness.loadtest.history import iterate_records
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.protocol.identifiers import (

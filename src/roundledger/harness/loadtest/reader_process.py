@@ -14,10 +14,10 @@ from pathlib import Path
 import uvloop
 from msgspec import Struct
 
-from roundledger.client.downloads import MAX_RANGE_BYTES
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.downloads import MAX_RANGE_BYTES
+from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import FleetError
 from roundledger.harness.loadtest.history import iterate_records, write_records

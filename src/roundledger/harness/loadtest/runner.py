@@ -9,9 +9,9 @@ from random import Random
 import uvloop
 from msgspec.structs import replace
 
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.client.events import WeightsLoaded
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker import check_history
@@ -34,9 +34,9 @@ from roundledger.harness.loadtest.timeline import Timeline
 from roundledger.harness.observer import LedgerObserver
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.network.http_transport import HttpTransport
-from roundledger.owner.creation import create_run
-from roundledger.owner.placement import plan_placement
-from roundledger.owner.signing import Owner
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.placement import plan_placement
 from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.errors import ConfigurationError
@@ -46,8 +46,8 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.rpc import Transport
 from roundledger.training.registry import load_program
 from roundledger.training.warmup import compile_kernels
-from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.exporting.export import export_run
+from roundledger.verify.exporting.export_directory import ExportDirectory
 
 HISTORY_DIRECTORY = "history"
 EXPORT_DIRECTORY = "export"

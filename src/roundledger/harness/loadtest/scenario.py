@@ -7,9 +7,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, to_builtins
 
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.duties.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior
-from roundledger.owner.settings import MAX_SECONDS, AuditSettings, Rate, RunSettings, Seconds
+from roundledger.owner.setup.settings import MAX_SECONDS, AuditSettings, Rate, RunSettings, Seconds
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.encoding import Positive, Unsigned
 from roundledger.storage.settings_files import convert_settings, read_settings

@@ -2,13 +2,13 @@
 
 import time
 
-from roundledger.client.applications import send_application
-from roundledger.client.link_tokens import LinkToken
-from roundledger.client.profiles import publish_profile
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
+from roundledger.client.enrollment.applications import send_application
+from roundledger.client.enrollment.link_tokens import LinkToken
+from roundledger.client.enrollment.profiles import publish_profile
 from roundledger.concurrency import retry_until_success, run_concurrently
-from roundledger.owner.sign_up import WaitingKey, approve_keys, fetch_queue
-from roundledger.owner.signing import Owner, generate_seed
+from roundledger.owner.enrollment.sign_up import WaitingKey, approve_keys, fetch_queue
+from roundledger.owner.ordering.signing import Owner, generate_seed
 from roundledger.protocol.api.browsing import PageRead
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.api.rankings import LIST_RANKINGS

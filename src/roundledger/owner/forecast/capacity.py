@@ -10,8 +10,8 @@ from roundledger.owner.forecast.disks import DiskForecast
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.pace import Links, PaceLimit
 from roundledger.owner.forecast.resources import ResourceForecast, forecast_resources
-from roundledger.owner.placement import choose_aggregator_count, plan_placement
-from roundledger.owner.settings import MAX_NODE_COUNT, RunSettings
+from roundledger.owner.setup.placement import choose_aggregator_count, plan_placement
+from roundledger.owner.setup.settings import MAX_NODE_COUNT, RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
 

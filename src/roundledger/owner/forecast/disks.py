@@ -6,10 +6,10 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from roundledger.owner.archive_defaults import choose_archive_content
 from roundledger.owner.forecast.resources import SECONDS_PER_DAY, estimate_sum_share
-from roundledger.owner.placement import plan_placement
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.archive_defaults import choose_archive_content
+from roundledger.owner.setup.placement import plan_placement
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT, StripeSizes

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from statistics import fmean
 
-from roundledger.client.priorities import DEADLINE_MARGIN_ROUND_FRACTION
+from roundledger.client.duties.priorities import DEADLINE_MARGIN_ROUND_FRACTION
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.levels import RISE_SHARE

@@ -8,7 +8,7 @@ from msgspec import Struct
 from roundledger.owner.forecast.audits import MIN_FULL_PACE, AuditForecast
 from roundledger.owner.forecast.fleet import MAX_UPPER_DUTY, Workload
 from roundledger.owner.forecast.resources import ResourceForecast
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.levels import RISE_SHARE
 from roundledger.protocol.recipe import Recipe

@@ -5,10 +5,10 @@ from collections import Counter
 
 from msgspec import Struct
 
-from roundledger.owner.archive_defaults import choose_archive_content
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.placement import plan_placement
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.archive_defaults import choose_archive_content
+from roundledger.owner.setup.placement import plan_placement
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.progress import count_step_tokens
 from roundledger.protocol.recipe import LARGE_MODEL_UPDATE_CODEC, WEIGHT_BYTES, Recipe

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from roundledger.client.priorities import COMPUTE_MARGIN
+from roundledger.client.duties.priorities import COMPUTE_MARGIN
 from roundledger.ledger import conditions
 from roundledger.ledger.audits import duties
 from roundledger.ledger.audits.lifecycle import is_fully_audited

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.llama.builder import require_modules
 

@@ -33,8 +33,8 @@ from roundledger.owner.models.sources import (
     read_stripe,
 )
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
-from roundledger.owner.placement import choose_stripe_count
-from roundledger.owner.settings import ClusterSettings, ModelSettings, TrainingSettings
+from roundledger.owner.setup.placement import choose_stripe_count
+from roundledger.owner.setup.settings import ClusterSettings, ModelSettings, TrainingSettings
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError

@@ -11,7 +11,7 @@ from roundledger.ledger.transition import apply_entry
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.recovery.history_directory import iterate_stored_entries
 from roundledger.owner.recovery.sources import Source, StoredCheckpoint, verify_own_certificate
-from roundledger.owner.settings import RunSettings
+from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.errors import ConfigurationError, DecodingError, RoundledgerError
 from roundledger.protocol.manifest import Run
@@ -21,8 +21,8 @@ from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.server.config import NodeDirectory
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
-from roundledger.verify.export_directory import ExportDirectory
-from roundledger.verify.export_ledger import SEGMENT_BYTES
+from roundledger.verify.exporting.export_directory import ExportDirectory
+from roundledger.verify.exporting.export_ledger import SEGMENT_BYTES
 
 _NAME = "the archive"
 

@@ -7,16 +7,16 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.orders import present_credential
+from roundledger.owner.ordering.orders import present_credential
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.history_directory import (
     HistoryReport,
     download_history,
     open_history,
 )
-from roundledger.owner.signing import Owner
 from roundledger.owner.takedown.sealed_fingerprints import download_records
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import MANIFEST_FILE, SERVER_IDENTITY_FILE, NodeDirectory

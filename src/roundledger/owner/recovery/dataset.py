@@ -8,8 +8,8 @@ from functools import partial
 from pathlib import Path
 
 from roundledger.ledger.state import LedgerState
-from roundledger.owner.carried_data import carry_datasets
 from roundledger.owner.recovery.sources import Source
+from roundledger.owner.succession.carried_data import carry_datasets
 from roundledger.owner.takedown.documents import (
     has_document_records,
     iterate_document_fingerprints,

@@ -22,8 +22,8 @@ from roundledger.protocol.history import Advisory, ChainLink
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import verify_signature
-from roundledger.verify.certificates import VerifiedCertificate
-from roundledger.verify.ledger_scan import scan_ledger
+from roundledger.verify.evidence.certificates import VerifiedCertificate
+from roundledger.verify.replaying.ledger_scan import scan_ledger
 
 
 @dataclass(frozen=True)

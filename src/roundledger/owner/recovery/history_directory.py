@@ -7,9 +7,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
@@ -21,12 +21,16 @@ from roundledger.training.aggregation import (
     deserialize_weights,
 )
 from roundledger.training.layout import get_weights_bytes
-from roundledger.verify.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.downloads import fetch_optimizer_state, fetch_verified_certificate
-from roundledger.verify.export import export_dataset
-from roundledger.verify.export_directory import ExportDirectory, read_object
-from roundledger.verify.export_ledger import download_ledger, suppress_damage, truncate_ledger
-from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.evidence.certificates import VerifiedCertificate, check_succession
+from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.exporting.export import export_dataset
+from roundledger.verify.exporting.export_directory import ExportDirectory, read_object
+from roundledger.verify.exporting.export_ledger import (
+    download_ledger,
+    suppress_damage,
+    truncate_ledger,
+)
 
 # Aggregators drop a final round's optimizer state once the next round is final.
 MAX_OPTIMIZER_ATTEMPTS = 5

@@ -5,9 +5,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.orders import present_credential
+from roundledger.owner.ordering.orders import present_credential
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.backup import download_fingerprints
 from roundledger.owner.recovery.history_directory import (
     HistoryDirectory,
@@ -15,7 +16,6 @@ from roundledger.owner.recovery.history_directory import (
 )
 from roundledger.owner.recovery.sources import Source, open_history_source, verify_own_certificate
 from roundledger.owner.requests import open_session
-from roundledger.owner.signing import Owner
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.restores import GET_RESTORE, RestoreReply
 from roundledger.protocol.errors import ConfigurationError

@@ -16,11 +16,8 @@ from msgspec.structs import replace
 
 from roundledger.ledger.related_runs.ancestors import MAX_ANCESTOR_COUNT
 from roundledger.ledger.related_runs.verdicts import list_verdicts
-from roundledger.owner.creation import format_run_file
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.handover import PORT_OFFSET, build_successor_settings
-from roundledger.owner.inheritance import InheritedParticipant, select_participants
-from roundledger.owner.parent import ParentRun
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.dataset import (
     RecoveredDataset,
     list_unmatched_datasets,
@@ -29,14 +26,17 @@ from roundledger.owner.recovery.dataset import (
 from roundledger.owner.recovery.history import RecoveredHistory
 from roundledger.owner.recovery.sources import Source
 from roundledger.owner.recovery.start import load_start
-from roundledger.owner.settings import RunSettings
-from roundledger.owner.signing import Owner
-from roundledger.owner.successor_cluster import apply_deployment
-from roundledger.owner.successor_draft import apply_signed_terms
+from roundledger.owner.setup.creation import format_run_file
+from roundledger.owner.setup.parent import ParentRun
+from roundledger.owner.setup.settings import RunSettings
+from roundledger.owner.setup.unsigned_run import UnsignedRun, get_staged_shards_path
+from roundledger.owner.succession.handover import PORT_OFFSET, build_successor_settings
+from roundledger.owner.succession.inheritance import InheritedParticipant, select_participants
+from roundledger.owner.succession.successor_cluster import apply_deployment
+from roundledger.owner.succession.successor_draft import apply_signed_terms
 from roundledger.owner.takedown.documents import list_unconfirmed_records
 from roundledger.owner.takedown.fingerprints import save_fingerprints
 from roundledger.owner.takedown.planner import build_exclusion
-from roundledger.owner.unsigned_run import UnsignedRun, get_staged_shards_path
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.inheritance import Credit, Inheritance

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-from roundledger.client.state_directory import read_record_kind
+from roundledger.client.local.state_directory import read_record_kind
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.recovery.history_directory import (
     HistoryDirectory,
@@ -20,12 +20,12 @@ from roundledger.protocol.orders import ExcludeData
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import StripeState
-from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
-from roundledger.verify.checkpoint_files import WEIGHTS_NAME, load_checkpoint
-from roundledger.verify.checkpoint_source import read_source
-from roundledger.verify.export_directory import ExportDirectory, open_export
-from roundledger.verify.proof_files import CertificateEvidence, read_proof_file
-from roundledger.verify.replay import derive_certified_stripes
+from roundledger.verify.checkpoints.checkpoint_files import WEIGHTS_NAME, load_checkpoint
+from roundledger.verify.checkpoints.checkpoint_source import read_source
+from roundledger.verify.evidence.certificates import VerifiedCertificate, verify_certificate
+from roundledger.verify.evidence.proof_files import CertificateEvidence, read_proof_file
+from roundledger.verify.exporting.export_directory import ExportDirectory, open_export
+from roundledger.verify.replaying.replay import derive_certified_stripes
 from roundledger.verify.reporting import label_errors
 
 

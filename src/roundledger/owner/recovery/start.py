@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
-from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.recovery.sources import StoredCheckpoint
+from roundledger.owner.setup.parent import ParentCheckpoint
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest, ParentLink
 from roundledger.protocol.replies import UnavailableError

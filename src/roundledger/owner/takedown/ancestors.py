@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from roundledger.client.connection import connect_run
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
+from roundledger.client.calls.connection import connect_run
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
 from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.parent import ParentCheckpoint
-from roundledger.owner.settings import ParentSettings
+from roundledger.owner.setup.parent import ParentCheckpoint
+from roundledger.owner.setup.settings import ParentSettings
 from roundledger.owner.takedown.documents import (
     iterate_document_fingerprints,
     read_applied_ranges,
@@ -37,8 +37,8 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.takedowns import ChunkRange, merge_exclusions
 from roundledger.training.dataset import Dataset, PartialDataset
-from roundledger.verify.ancestry import Ancestry
-from roundledger.verify.checkpoint_source import read_source
+from roundledger.verify.checkpoints.checkpoint_source import read_source
+from roundledger.verify.evidence.ancestry import Ancestry
 
 
 @dataclass(frozen=True)

@@ -5,10 +5,10 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
-from roundledger.owner.signing import Owner
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.takedown.documents import (
     iterate_document_fingerprints,
     list_unconfirmed_records,

@@ -8,10 +8,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from roundledger.client.groups import fetch_groups
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.groups import fetch_groups
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.takedown.documents import iterate_document_fingerprints
 from roundledger.owner.takedown.excluded_data import collect_chunks

@@ -10,9 +10,9 @@ from typing import TypeVar
 
 from nacl.secret import SecretBox
 
-from roundledger.client.groups import fetch_groups
-from roundledger.client.session import Session
-from roundledger.owner.signing import Owner
+from roundledger.client.calls.groups import fetch_groups
+from roundledger.client.calls.session import Session
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.takedown.documents import (
     DocumentRecord,
     read_applied_records,

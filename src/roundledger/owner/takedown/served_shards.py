@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
 from roundledger.protocol.added_data import AddedSpecs, get_chunk_indexes, select_local_ranges
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, contains_chunk

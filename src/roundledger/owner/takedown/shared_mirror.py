@@ -4,11 +4,11 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from roundledger.client.connection import Connection, connect_run
-from roundledger.client.session import Session
-from roundledger.owner.orders import fetch_orders
-from roundledger.owner.parent import ParentRun
+from roundledger.client.calls.connection import Connection, connect_run
+from roundledger.client.calls.session import Session
+from roundledger.owner.ordering.orders import fetch_orders
 from roundledger.owner.requests import STATUS_TIMEOUT_MS
+from roundledger.owner.setup.parent import ParentRun
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import HandOver

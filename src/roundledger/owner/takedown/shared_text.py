@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractAsyncContextManager, contextmanager, suppress
 from pathlib import Path
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.owner.takedown.documents import read_signed_ranges
 from roundledger.owner.takedown.excluded_data import ExcludedDataError
 from roundledger.owner.takedown.fingerprints import (

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import Protocol
 
-from roundledger.client.worker import ExecuteSlot, Setup, Task, VerifyProgram, VerifyProof
-from roundledger.client.worker_process import WorkerProcess
+from roundledger.client.execution.worker import ExecuteSlot, Setup, Task, VerifyProgram, VerifyProof
+from roundledger.client.execution.worker_process import WorkerProcess
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest

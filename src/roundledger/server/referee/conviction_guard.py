@@ -4,8 +4,8 @@ import asyncio
 import math
 from collections.abc import Iterable, Sequence
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import (
+from roundledger.client.calls.reader import Reader
+from roundledger.client.execution.reference import (
     MAX_REFERENCE_COUNT,
     MAX_SEARCHED_ROUNDS,
     Reference,

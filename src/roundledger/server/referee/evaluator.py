@@ -6,12 +6,12 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
-from roundledger.client.context import RunResources
-from roundledger.client.reader import Reader
-from roundledger.client.runner import ProgramRunner
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.duties.context import RunResources
+from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose, Rank
+from roundledger.client.execution.runner import ProgramRunner
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS

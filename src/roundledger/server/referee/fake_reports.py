@@ -9,8 +9,8 @@ import logging
 from collections.abc import Callable, Iterable
 from typing import NoReturn
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import fetch_base_weights
+from roundledger.client.calls.reader import Reader
+from roundledger.client.execution.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.api.watching import FakeReport, FakeReportReply

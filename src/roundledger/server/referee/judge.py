@@ -6,8 +6,8 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import fetch_base_weights
+from roundledger.client.calls.reader import Reader
+from roundledger.client.execution.reference import fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, retry_until_success, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game

@@ -4,7 +4,7 @@ import logging
 
 from msgspec.structs import replace
 
-from roundledger.client.machine import refuse_repeated_gpus
+from roundledger.client.local.machine import refuse_repeated_gpus
 from roundledger.network.runtime import read_memory_limit_bytes
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe

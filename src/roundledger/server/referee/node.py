@@ -7,9 +7,9 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from roundledger.client.auditor import needs_head_start
-from roundledger.client.compute import ComputeEngine
-from roundledger.client.reference import ReferenceMismatchError
+from roundledger.client.duties.auditor import needs_head_start
+from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.concurrency import wait_for_event
 from roundledger.ledger.audits.rechecks import can_request_recheck
 from roundledger.ledger.duties import list_struck_checks

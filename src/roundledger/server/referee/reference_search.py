@@ -6,9 +6,9 @@ No volunteer can start while every reference is a fake, so no auditor would chal
 import logging
 from contextlib import suppress
 
-from roundledger.client.reader import Reader
-from roundledger.client.reference import ReferenceMismatchError, verify_against_references
-from roundledger.client.session import Session
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest

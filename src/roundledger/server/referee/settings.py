@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from roundledger.client.hash_seeds import HASH_SEED_COUNT
+from roundledger.client.execution.hash_seeds import HASH_SEED_COUNT
 from roundledger.protocol.encoding import Positive, Unsigned
 
 

@@ -7,7 +7,7 @@ import secrets
 from dataclasses import dataclass
 from functools import reduce
 
-from roundledger.client.session import Session
+from roundledger.client.calls.session import Session
 from roundledger.protocol.api.attestations import LedgerNoticeRead
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
 from roundledger.protocol.certificates import NONCE_BYTES, Cosigned, LedgerNotice
@@ -18,7 +18,7 @@ from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import UnavailableError
 from roundledger.verify.downloads import fetch_cosigned_notice
-from roundledger.verify.forks import Anchor, ForkEvidence, describe_fork
+from roundledger.verify.evidence.forks import Anchor, ForkEvidence, describe_fork
 
 # A batch ends with the first reply that reaches this size.
 BATCH_BYTES = 4 * MEBIBYTE

@@ -4,8 +4,8 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import TaskScope
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.replies import RequestError, UnavailableError

@@ -19,8 +19,8 @@ from roundledger.protocol.history import FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.program import Program
-from roundledger.verify.draws import SpanDraws
-from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
+from roundledger.verify.replaying.draws import SpanDraws
+from roundledger.verify.replaying.ledger_scan import ScannedEntry, scan_ledger
 from roundledger.verify.reporting import label_errors
 
 # Beyond this size, draws are counted as unchecked instead of waiting for their secrets.

@@ -7,8 +7,8 @@ from contextlib import suppress
 from random import Random
 from typing import NamedTuple, NoReturn
 
-from roundledger.client.context import RunResources
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
+from roundledger.client.duties.context import RunResources
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.audits import get_claimed_result

@@ -11,10 +11,10 @@ from pathlib import Path
 from random import SystemRandom
 from typing import cast
 
-from roundledger.client.connection import Connection, connect_run, find_added_replicas
-from roundledger.client.context import RunResources
-from roundledger.client.memory_budget import plan_memory
-from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.calls.connection import Connection, connect_run, find_added_replicas
+from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.duties.context import RunResources
+from roundledger.client.execution.memory_budget import plan_memory
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord, Record
@@ -28,10 +28,10 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.registry import load_program
-from roundledger.verify.checkpoint_files import LoadedCheckpoint
-from roundledger.verify.closings import fetch_closings, find_closing
+from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_ledger_notice
-from roundledger.verify.proof_files import write_proof_file
+from roundledger.verify.evidence.closings import fetch_closings, find_closing
+from roundledger.verify.evidence.proof_files import write_proof_file
 from roundledger.verify.watch.feed import ProvedForkError
 from roundledger.verify.watch.following import follow_ledger
 from roundledger.verify.watch.sampler import Sampler

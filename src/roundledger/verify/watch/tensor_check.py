@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
-from roundledger.client.transfers import Downloader
+from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.checkpoints import Checkpoint
@@ -36,7 +36,7 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.downloads import fetch_optimizer_state
-from roundledger.verify.export_updates import download_ranges, fetch_sum, match_headers
+from roundledger.verify.exporting.export_updates import download_ranges, fetch_sum, match_headers
 from roundledger.verify.watch.ledger_check import FinalizedRound
 
 MAX_PARALLEL_STRIPES = 4

@@ -15,8 +15,8 @@ from typing import Literal
 
 import msgspec
 
-from roundledger.client.session import Session
-from roundledger.client.transfers import Downloader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.ledger.state import LedgerState, create_state, encode_state
 from roundledger.protocol.certificates import Cosigned, LedgerNotice
@@ -28,9 +28,9 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import UnavailableError
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
-from roundledger.verify.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_ledger_notice, fetch_verified_certificate
-from roundledger.verify.forks import Anchor
+from roundledger.verify.evidence.forks import Anchor
 from roundledger.verify.watch.cosignature_log import CosignatureLog, CosignedRound
 from roundledger.verify.watch.feed import Batch, confirm_anchor, fetch_batch
 from roundledger.verify.watch.ledger_check import FinalizedRound, LedgerCheck

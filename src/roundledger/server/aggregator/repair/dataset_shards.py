@@ -7,9 +7,9 @@ from contextlib import suppress
 from itertools import filterfalse, islice
 from typing import NoReturn
 
-from roundledger.client.session import Session
-from roundledger.client.shard_mirror import ShardMirror
-from roundledger.client.transfers import fetch_chunk
+from roundledger.client.calls.session import Session
+from roundledger.client.download.shard_mirror import ShardMirror
+from roundledger.client.download.transfers import fetch_chunk
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.replies import RequestError

@@ -1,0 +1,1 @@
+"""Calls that survive node failures: which node to ask, when to retry, and typed reads."""

@@ -1,0 +1,146 @@
+"""Connects to a run over HTTP and verifies its manifest."""
+
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
+from itertools import chain
+from random import Random
+
+from roundledger.client.calls.nodes import apply_node_orders
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.concurrency import run_concurrently
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
+from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.reads import GET_RUN
+from roundledger.protocol.api.servers import GET_NODE_ORDERS
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.nodes import AddNode, RemoveNode
+from roundledger.protocol.orders import Action
+from roundledger.protocol.replies import NotFoundError, WrongNodeError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import PublicKey, parse_public_key, verify_signature
+from roundledger.protocol.versions import (
+    PROTOCOL_VERSION,
+    FormatVersionError,
+    UnsupportedManifestError,
+    describe_protocol_mismatch,
+)
+
+UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
+DEFAULT_RETRY_TIMEOUT_MS = 15_000
+NODE_ORDERS_TIMEOUT_MS = 5_000
+
+
+class Connection(Reader):
+    """A `Reader` of a verified run. Its transport knows the URL of every node."""
+
+    def __init__(
+        self,
+        session: Session,
+        transport: HttpTransport,
+        run: Run,
+        published_urls: dict[str, str],
+        reached_url: str,
+    ) -> None:
+        super().__init__(session)
+        self.transport = transport
+        self.run = run
+        self.published_urls = published_urls
+        # The given URL that served the manifest.
+        self.reached_url = reached_url
+
+
+@asynccontextmanager
+async def connect_run(
+    replica_urls: str | Sequence[str],
+    owner_key: PublicKey | str,
+    *,
+    run_id: Digest | None = None,
+    system_roots: bool = False,
+    revoked: frozenset[CertificateId] = frozenset(),
+    retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
+    on_retry: Callable[[Exception], None] | None = None,
+) -> AsyncIterator[Connection]:
+    """Reach the run through any of `replica_urls`, and trust only `owner_key`.
+
+    Reads also fail over to the replicas that the run lists. `system_roots` accepts TLS
+    certificates of public authorities besides those that the owner signed. With `run_id`, URLs
+    of other runs are skipped, and `WrongNodeError` is raised if no URL is left.
+    """
+    owner_key = parse_public_key(owner_key)
+    urls = [replica_urls] if isinstance(replica_urls, str) else replica_urls
+    if not urls:
+        raise ConfigurationError("replica_urls is empty")
+    given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
+    trust = ServerTrust(owner_key, system_roots, revoked)
+    async with HttpTransport(given_urls, trust, run_id=run_id) as transport:
+        session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
+
+        def handle_retry(error: Exception) -> None:
+            _raise_version_error(error)
+            if on_retry:
+                on_retry(error)
+
+        session.on_retry = handle_retry
+        try:
+            source_name, reply = await session.select_replica(
+                GET_RUN,
+                Read(),
+                refusal_types=(NotFoundError, WrongNodeError),
+                refusal_count=len(urls),
+            )
+        except (NotFoundError, WrongNodeError) as error:
+            if run_id and isinstance(error, WrongNodeError):
+                raise
+            raise ConfigurationError(
+                f"{' or '.join(map(repr, urls))} is not the base URL of a replica: {error}"
+            ) from error
+        if reply.protocol_version != PROTOCOL_VERSION:
+            raise FormatVersionError(
+                describe_protocol_mismatch("this program", "the server", reply.protocol_version)
+            )
+        run = verify_manifest(reply.manifest, owner_key)
+        node_urls = apply_node_orders(run, reply.node_urls, reply.node_orders)
+        transport.run_id = run.run_id
+        transport.add_node_urls(node_urls)
+        names = [*given_urls, *NodeRole.REPLICA.select_names(node_urls)]
+        names_by_url = {transport.node_urls.get(name): name for name in names}
+        session.replica_names = list(names_by_url.values())
+        yield Connection(session, transport, run, node_urls, transport.node_urls[source_name])
+
+
+async def find_added_replicas(
+    node_urls: Iterable[str], trust: ServerTrust, run_id: Digest
+) -> list[str]:
+    """Return the URLs of the replicas that the owner has added and not removed, the newest first.
+
+    It is for a client whose known replicas are gone. `node_urls` are of any nodes, such as the
+    aggregators. Those that fail are skipped.
+    """
+
+    async def fetch_actions(url: str) -> list[Action]:
+        with suppress(RoundledgerError):
+            async with HttpTransport({url: url}, trust, run_id=run_id) as transport:
+                reply = await transport.call(
+                    url, GET_NODE_ORDERS, Empty(), timeout_ms=NODE_ORDERS_TIMEOUT_MS
+                )
+            return [verify_signature(run_id, item, trust.owner_key).action for item in reply.orders]
+        return []
+
+    actions = list(chain(*await run_concurrently(map(fetch_actions, node_urls))))
+    removed_ids = {item.node for item in actions if isinstance(item, RemoveNode)}
+    added = {item.node for item in actions if isinstance(item, AddNode)}
+    replicas = (node for node in added if node.replica_key and node.id not in removed_ids)
+    urls = {node.id.name: node.url for node in sorted(replicas, key=lambda node: -node.id.index)}
+    return list(select_valid_urls(urls).values())
+
+
+def _raise_version_error(error: BaseException | None) -> None:
+    """No retry helps if a reply failed to decode because a later release created the run."""
+    while error:
+        if isinstance(error, UnsupportedManifestError):
+            raise FormatVersionError(f"the run needs a later release: {error}; {UPGRADE_ADVICE}")
+        error = error.__cause__

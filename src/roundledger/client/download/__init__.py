@@ -1,0 +1,1 @@
+"""Verified downloads of weights, deltas and data, and their caches."""

@@ -1,0 +1,1 @@
+"""A participant's roles: host, auditor and party to a dispute."""

@@ -1,0 +1,128 @@
+"""Answers the referees' questions in a dispute, as its executor or as a challenger."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from roundledger.client.duties.context import ParticipantContext
+from roundledger.client.events import DisputeLeft
+from roundledger.client.execution.compute import ComputeJob, Purpose
+from roundledger.concurrency import run_concurrently
+from roundledger.dispute.party import Party, WithdrawalError
+from roundledger.protocol.api.disputes import (
+    GET_QUESTION,
+    SUBMIT_MOVE,
+    MoveRequest,
+    PartyCredential,
+    Question,
+    QuestionRead,
+)
+from roundledger.protocol.api.participation import DisputeTask
+from roundledger.protocol.audits import get_claimed_result
+from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.training.exclusions import MappedDataset
+from roundledger.training.execution import Computation, CorruptInputError
+
+MIN_POLL_TIMEOUT_MS = 1_000
+MAX_POLL_TIMEOUT_MS = 10_000
+SUBMIT_TIMEOUT_MS = 5_000
+RETRY_INTERVAL_MS = 250
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class DisputeResponder:
+    """One participant's side of the dispute about one header."""
+
+    def __init__(self, context: ParticipantContext, task: DisputeTask) -> None:
+        self._context = context
+        self._task = task
+        self._header = header = task.header.body
+        self._header_digest = hash_header(context.run.run_id, header)
+        self._signed_result = context.challenge_results.pop(header, None)
+        if header.executor_index == context.participant_index:
+            self._signed_result = get_claimed_result(header)
+        self._party: Party | None = None
+        self._party_lock = asyncio.Lock()
+        # Set once the participant knows whether it can reproduce what it signed.
+        self.recomputed_event = asyncio.Event()
+
+    async def run(self) -> None:
+        """Poll every referee until cancelled. The caller cancels when the dispute has closed."""
+        context = self._context
+        try:
+            await context.retry_computation(partial(self._compute, Party.recompute_slot))
+            self.recomputed_event.set()
+            await run_concurrently(map(self._poll_referee, context.resources.referee_names))
+        except WithdrawalError as error:
+            context.emit_event(DisputeLeft(self._header, str(error)))
+            self.recomputed_event.set()
+
+    async def _compute(self, start_computation: Callable[[Party], Computation[T]]) -> T:
+        context, job = self._context, ComputeJob(Purpose.DISPUTE, self._header.slot)
+        async with self._party_lock:
+            self._party = self._party or await self._create_party()
+            try:
+                with context.resources.discard_corrupt_inputs():
+                    return await context.engine.run_computation(job, start_computation(self._party))
+            except CorruptInputError:
+                self._party = None
+                raise
+
+    async def _create_party(self) -> Party:
+        context, slot = self._context, self._header.slot
+        stripe_weights, named_digest = (
+            self._task.stripe_weights,
+            self._task.header.exclusions_digest,
+        )
+        weights, dataset = await context.load_inputs(slot, stripe_weights, named_digest)
+        if isinstance(dataset, MappedDataset):
+            # A fraud proof is checked without the ledger, so the excluded chunk itself would
+            # disprove a true claim about this slot.
+            raise WithdrawalError("the slot replaces excluded data, so the referee re-executes it")
+        return Party(
+            context.run.run_id,
+            context.participant_index,
+            context.signing_key,
+            context.runner.get_dispute_program(self._header),
+            slot,
+            weights,
+            dataset,
+            self._signed_result,
+            context.resources.store_value,
+        )
+
+    async def _build_move(self, question: Question) -> MoveRequest:
+        answer = await self._compute(lambda party: party.compute_answer(question))
+        credential = PartyCredential(self._context.participant_index, self._header_digest)
+        return MoveRequest(self._context.sign_statement(credential), question, answer)
+
+    async def _poll_referee(self, referee_name: str) -> None:
+        context, transport = self._context, self._context.session.transport
+        while True:
+            # A poll that is lost must leave time for the move.
+            timeout_ms = context.resources.move_timeout_ms // 2
+            timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
+            read = QuestionRead(
+                self._header_digest, context.participant_index, wait_ms=timeout_ms // 2
+            )
+            try:
+                reply = await transport.call(
+                    referee_name, GET_QUESTION, read, timeout_ms=timeout_ms
+                )
+                if reply.question is not None:
+                    request = await self._build_move(reply.question)
+                    await transport.call(
+                        referee_name, SUBMIT_MOVE, request, timeout_ms=SUBMIT_TIMEOUT_MS
+                    )
+            except WithdrawalError:
+                raise
+            except RoundledgerError as error:
+                # A missed move costs the referee a re-execution and cannot convict the party.
+                logger.debug("cannot answer %s: %s", referee_name, error)
+                await asyncio.sleep(RETRY_INTERVAL_MS / 1000)

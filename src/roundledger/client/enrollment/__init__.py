@@ -1,0 +1,1 @@
+"""Invites, sign-up links and profiles: how a key enters a run."""

@@ -1,0 +1,1 @@
+"""The volunteer's machine: its resources, state directory and service."""

@@ -1,0 +1,1 @@
+"""Follows a run to its successor, and exposes a ledger that was restored."""

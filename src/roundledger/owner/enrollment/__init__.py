@@ -1,0 +1,1 @@
+"""Reviews and approves the applications of sign-up links."""

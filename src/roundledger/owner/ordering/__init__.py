@@ -1,0 +1,1 @@
+"""Signs orders and invites, and submits each order exactly once."""

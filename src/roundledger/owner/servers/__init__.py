@@ -1,0 +1,1 @@
+"""Adds, removes and moves nodes, and issues their secrets."""

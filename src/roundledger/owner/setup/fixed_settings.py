@@ -1,0 +1,88 @@
+"""Tells the edits of run.toml that an order can apply from those that a signed run ignores."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import asdict
+
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.setup.placement import choose_aggregator_count, plan_placement
+from roundledger.owner.setup.settings import RunSettings
+from roundledger.protocol.amendments import LOCAL_STEPS
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import MILLION, Manifest
+from roundledger.protocol.orders import AmendTiming
+from roundledger.protocol.recipe import RecipeV2
+from roundledger.protocol.witnessing import parse_witnesses
+from roundledger.server.config import MANIFEST_FILE
+from roundledger.training.registry import find_program_class
+
+_AMENDABLE_FIELDS = ("audit", *AmendTiming.__struct_fields__)
+
+
+def _iterate_fixed_values(
+    settings: RunSettings, manifest: Manifest
+) -> Iterator[tuple[str, object, object]]:
+    """Yield the name, the file's value and the signed value of each fixed setting."""
+    training, recipe, policy = settings.training, manifest.recipe, settings.build_policy()
+    amendable = _AMENDABLE_FIELDS if manifest.rules.allows_amendments else ("audit",)
+    for name, value in asdict(manifest.policy).items():
+        if name not in amendable:
+            yield name, getattr(policy, name), value
+    if settings.model is None:
+        yield "program", training.program, recipe.program.name
+    if settings.model is None or training.stripe_count > 1:
+        yield "stripe_count", training.stripe_count, recipe.stripe_count
+    yield "name", settings.name, manifest.name
+    yield (
+        "witnesses",
+        tuple(map(str, parse_witnesses(settings.witnesses))),
+        manifest.extensions.witnesses,
+    )
+    if not manifest.rules.allows_amendments:
+        yield "upper_step_factor", training.upper_step_factor, 1
+    yield "seed", training.seed, recipe.seed
+    yield "error_feedback", training.error_feedback, recipe.optimizer.error_feedback
+    if training.rate_shift is not None:
+        yield "rate_shift", training.rate_shift, recipe.optimizer.rate_shift
+    if training.norm_cap is not None:
+        yield "norm_cap", training.norm_cap, recipe.norm_cap
+    if isinstance(recipe, RecipeV2):
+        yield (
+            "weight_decay",
+            round(training.weight_decay * MILLION) / MILLION,
+            recipe.weight_decay_ppm / MILLION,
+        )
+    for name, value in training.program_settings.items():
+        if name == LOCAL_STEPS and manifest.rules.allows_amendments:
+            continue
+        signed_value = recipe.program.settings.get(name)
+        if signed_value is None:  # Only then does an amendment need the run's plug-in.
+            setting = find_program_class(recipe.program.name).SETTINGS.get(name)
+            signed_value = setting.default if setting and setting.is_optional else None
+        yield name, value, signed_value
+    for name in ("update_codec", "delta_codec"):
+        if codec := getattr(training, name):
+            yield name, codec.build_spec(), getattr(recipe, name)
+    yield "replica_count", settings.cluster.count_replicas(), len(manifest.replica_keys)
+    groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
+    if groups != manifest.stripe_groups:  # Releases up to 0.3.0 chose one process per machine.
+        cluster = choose_aggregator_count(settings.cluster, recipe)
+        groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
+    yield "the aggregators of each stripe", groups, manifest.stripe_groups
+
+
+def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> Manifest | None:
+    """Return the manifest of the file's run, or raise if it has other values than `settings`."""
+    directory = RunDirectory(run_file_path.parent)
+    if run_file_path != directory.run_file_path or not (directory.path / MANIFEST_FILE).exists():
+        return None
+    manifest = directory.read_run().manifest
+    for name, value, signed_value in _iterate_fixed_values(settings, manifest):
+        if value != signed_value:
+            raise ConfigurationError(
+                f"{run_file_path} gives {name} the value {value}, but the run is signed with "
+                f"{signed_value} and ignores the edit; undo it. `hand-over` can start a run with "
+                "that value, and `plan` takes a copy of the file"
+            )
+    return manifest

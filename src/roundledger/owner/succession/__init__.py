@@ -1,0 +1,1 @@
+"""Ends a run, and prepares what a successor inherits."""

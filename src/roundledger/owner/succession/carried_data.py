@@ -1,0 +1,100 @@
+"""Copies a run's added datasets to its successor, without their excluded chunks."""
+
+import asyncio
+import shutil
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from roundledger.client.calls.reader import Reader
+from roundledger.client.calls.session import Session
+from roundledger.client.download.transfers import Downloader
+from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.takedown.documents import read_signed_ranges
+from roundledger.owner.takedown.served_shards import open_served_additions
+from roundledger.protocol.added_data import get_chunk_indexes
+from roundledger.protocol.amendments import Training, TrainingChange, list_added_specs
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.orders import AmendTraining
+from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    list_range_indexes,
+    merge_exclusions,
+    merge_ranges,
+)
+from roundledger.storage.dataset_shards import write_added_dataset
+from roundledger.training.dataset import JoinedDataset, PartialDataset
+
+
+def carry_datasets(
+    training: Training,
+    excluded_ranges: Sequence[ChunkRange],
+    read_chunk: Callable[[int], bytes],
+    shards_path: Path,
+    first_spec: DatasetSpec,
+) -> list[AmendTraining]:
+    """Write them to the `shards_path` of a run on `first_spec`, and return its first orders."""
+    for path in shards_path.glob("added-*"):
+        shutil.rmtree(path)
+    specs, actions, excluded = [first_spec], [], set(list_range_indexes(excluded_ranges))
+    for dataset in (item.change.dataset for item in training if item.change.dataset):
+        indexes = get_chunk_indexes(dataset.index, dataset.spec)
+        parts = (read_chunk(index) for index in indexes if index not in excluded)
+        spec = write_added_dataset(shards_path, parts, first_spec.chunk_bytes)
+        if spec and spec not in specs:
+            change = TrainingChange(dataset=replace(dataset, index=len(specs), spec=spec))
+            specs.append(spec)
+            actions.append(AmendTraining(change))
+    return actions
+
+
+@dataclass
+class CarriedDatasets:
+    """Those of a hand-over."""
+
+    recipe: Recipe
+    shards_path: Path
+    actions: list[AmendTraining] = field(default_factory=list)
+    _copied: object = None
+
+    async def update_copies(
+        self, session: Session, owner: Owner, report_note: Callable[[str], None]
+    ) -> None:
+        """Return once the copies agree with the present ledger of `owner`'s run."""
+        manifest, directory = owner.run.manifest, owner.directory
+        while manifest.rules.allows_takedowns:
+            takedowns = await Reader(session).fetch_takedowns()
+            added, signed = (
+                list_added_specs(takedowns.training),
+                read_signed_ranges(directory.owner_path),
+            )
+            ranges = merge_ranges((*merge_exclusions(takedowns.exclusions), *signed))
+            if not added or self._copied == (added, ranges):
+                return
+            if _identify_tokens(manifest.recipe) != _identify_tokens(self.recipe):
+                raise ConfigurationError(
+                    "the new run has another tokenizer, so it cannot read the added datasets; "
+                    "pass --drop-added-data, and repeat `data add` there"
+                )
+            report_note(f"Copying {len(added)} added datasets, which keep their weights.")
+            downloader = Downloader(session, manifest)
+            parts = open_served_additions(downloader, directory.shards_path, added, ranges)
+            source = JoinedDataset([PartialDataset(manifest.recipe.dataset), *parts])
+            self.actions = await asyncio.to_thread(
+                carry_datasets,
+                takedowns.training,
+                ranges,
+                source.get_chunk_data,
+                self.shards_path,
+                self.recipe.dataset,
+            )
+            self._copied = added, ranges
+
+
+def _identify_tokens(recipe: Recipe) -> object:
+    return recipe.program.name, [
+        item.digest for item in recipe.files if item.name == "tokenizer.json"
+    ]

@@ -1,0 +1,1 @@
+"""Checks certificates, proofs and statements from the owner's public key."""

@@ -1,0 +1,1 @@
+"""Downloads and stores all that an offline replay needs."""
