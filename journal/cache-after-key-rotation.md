@@ -6,4 +6,4 @@
 `ca.pem`, and loads the aggregator's `server.pem` only at its start. The procedure named neither, so the cache would refuse its
 aggregator, and keep presenting the leaked certificate.
 
-**Fix.** The procedure in `docs/operations.md` now copies the file and reloads nginx. No code was wrong, so there is no test.
+**Fix.** The procedure in `docs/guides/operations.md` now copies the file and reloads nginx. No code was wrong, so there is no test.

@@ -5,7 +5,7 @@ written the code.
 
 | Finding | Outcome |
 |---|---|
-| A stale status may ignore `epoch` and `min_log_index`, objects have no epoch, and an earlier epoch's answer is not stated | The code applies both parameters to a status, and answers `unavailable` from an earlier epoch. Readers no longer accept a stale status. An object is named by a digest from a ledger read, which has the epoch. `docs/http-api.md` now says all this |
+| A stale status may ignore `epoch` and `min_log_index`, objects have no epoch, and an earlier epoch's answer is not stated | The code applies both parameters to a status, and answers `unavailable` from an earlier epoch. Readers no longer accept a stale status. An object is named by a digest from a ledger read, which has the epoch. `docs/reference/http-api.md` now says all this |
 | "An audit never costs a volunteer its deadline" | The miscounted fused steps are fixed (`missed-rounds-of-fast-hosts.md`). One exception has no fix: a step cannot be interrupted, and a delayed round can open at any moment. A host that began no long step while a round is overdue would never finish the audits for which that round waits. The sentence names the exception |
 | "A node never delays" a key's useful requests | Only the sentence was wrong: it is about the limits on keys. The limits by address apply to every request |
 | A volunteer needs "HTTP or HTTPS" | Only the sentence was wrong: plain HTTP is for loopback |

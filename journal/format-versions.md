@@ -30,7 +30,7 @@ that key files need.
 A second implementation cannot tell from an entry whether it took effect. The options were to specify
 the whole transition (about 1,900 lines of Python), to export a list of effective entries beside the
 ledger, or to state reduced rules whose result is compared with the certificate. The last needs no new
-format, so docs/formats.md uses it. Its cost is a possible false alarm when a pass, challenge or verdict
+format, so docs/reference/formats.md uses it. Its cost is a possible false alarm when a pass, challenge or verdict
 behind a conviction was itself rejected.
 
 A one-off transcription of the reduced rules agreed with the transition on simulator seeds 0 to 59: the

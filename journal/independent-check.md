@@ -11,7 +11,7 @@ repeated that on later code.
 
 ## Promises and their checks
 
-Names in code font are checks of the [history checker](../docs/loadtest.md#the-history-checker). A plus
+Names in code font are checks of the [history checker](../docs/reference/loadtest.md#the-history-checker). A plus
 marks what had no such check before. Each new check fires on a doctored history in
 `tests/harness/test_checker.py`.
 
@@ -246,7 +246,7 @@ Six of its seven seeds still failed at commit 9f9a9da, and none does after these
 The machines do not boot with systemd, so systemd 252 ran as process 1 of its own namespaces, on five
 1-core machines. The wheel was packed by a script, and its dependencies were copied in advance.
 
-| Step of `docs/operations.md` | Result |
+| Step of `docs/guides/operations.md` | Result |
 |---|---|
 | Installation and start | All 13 nodes active |
 | SIGKILL of one machine's units | Ready again after 5 s |
@@ -451,7 +451,7 @@ with a load average of 70, missed 10 of 1,153 due slots. None lost an accepted o
 | | Seed | Finding | Fix |
 |---|---|---|---|
 | 1 | 20500588 | P8: an aggregator with a wrong phase answered `round_closed` for an open round. The host gave up, and the round waited for `min_contributions` forever | A host repeats a refused upload once per round length while its duties list the slot |
-| 2 | 20401973 | P8: a replica with a wrong phase struck a contribution of a final round. A healthy aggregator cached that round, and refused a repeat of the final upload | The aggregator compares the reply with its commit, and with its own latest final commit. The second comparison was the first guess, and alone did not fix the seed. An earlier round with another commit still has [no check](../docs/integrity.md#limits) |
+| 2 | 20401973 | P8: a replica with a wrong phase struck a contribution of a final round. A healthy aggregator cached that round, and refused a repeat of the final upload | The aggregator compares the reply with its commit, and with its own latest final commit. The second comparison was the first guess, and alone did not fix the seed. An earlier round with another commit still has [no check](../docs/reference/integrity.md#limits) |
 | 3 | 20551465 | A false report. A key was convicted of a false challenge, pardoned, and convicted of a false pass. The checker applied the last offence to an earlier certificate | A conviction counts from its log index |
 | 4 | 21601044 | A leader with a wrong audit flag applied a `Finalize` that the others rejected, and then revealed the next round's secret early. With that one report ignored, the run heals and replays | Open, and a documented limit. A state check between each finalization and the next reveal would prevent it, but would stop the planner for a commit and a hash in every short round. The checker still reports it |
 | 5 | 22100695 | P1: a step of 1 s of the monotonic clock passed for a gap between two polls, so an aggregator deleted its copy before the archive had synced | The wait is longer by the longest gap that counts, 1.5 s. Several such steps within one wait can still shorten it |

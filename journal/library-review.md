@@ -51,7 +51,7 @@ The first four were [fixed later](client-limits.md).
 
 - A waiting TLS upload holds 0.9 to 1.1 MiB of buffers, bounded only by `max_connections`. Charging buffers
   to a share would lower that bound about fivefold, by estimate, but would also throttle thousands of hosts
-  behind one address. docs/security.md gives the sizing.
+  behind one address. docs/reference/security.md gives the sizing.
 - MessagePack reads are limited by count, not by time. Anonymous long polls for entries and questions
   all wake on every change.
 - Anyone can fill the queue of 32 weight rebuilds, each linear in the number of rounds.
@@ -61,6 +61,6 @@ The first four were [fixed later](client-limits.md).
 
 ## The specification
 
-The verifier in examples/node_verifier was written from docs/formats.md and its vectors before any source
+The verifier in examples/node_verifier was written from docs/reference/formats.md and its vectors before any source
 was read. It accepted the vectors and a released export on its first run. The page had left six details
 implicit, among them the first sequence number and which Ed25519 signatures count as valid.

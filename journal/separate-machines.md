@@ -108,7 +108,7 @@ The 4 ms later turned out to be [the choice of a curve](outage-recovery.md).
 
 ## Following the operations page
 
-A script ran the blocks of `docs/operations.md` on five more machines. It differed from the page in that
+A script ran the blocks of `docs/guides/operations.md` on five more machines. It differed from the page in that
 rounds took 3 s, files and Python packages were copied in advance, and systemd ran in its own namespaces,
 because those machines do not boot with it. A reboot and a change of name were not tried.
 

@@ -1,4 +1,4 @@
-// "Verifying a certificate" of docs/formats.md.
+// "Verifying a certificate" of docs/reference/formats.md.
 import { decodeRecordFile, ensure, hashValues, isEqual, toHex, verifySigned } from "./primitives.js";
 
 /** Returns the run and the finalization that the bytes of a `certificate.proof` certify. */

@@ -1,4 +1,4 @@
-// "Contributions" of docs/formats.md.
+// "Contributions" of docs/reference/formats.md.
 import { computeRoot, ensure, hashValues, isEqual, toHex } from "./primitives.js";
 import { buildCheckpoint, followReference } from "./rounds.js";
 

@@ -1,4 +1,4 @@
-// "Hash chain", "Signatures" and "Rejected commands" of docs/formats.md.
+// "Hash chain", "Signatures" and "Rejected commands" of docs/reference/formats.md.
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { verifyCosigned, verifyManifest } from "./certificate.js";

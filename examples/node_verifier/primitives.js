@@ -1,4 +1,4 @@
-// "Primitives" of docs/formats.md. A record is a plain array, and bytes are a Uint8Array.
+// "Primitives" of docs/reference/formats.md. A record is a plain array, and bytes are a Uint8Array.
 import { createPublicKey, verify } from "node:crypto";
 import * as msgpack from "@msgpack/msgpack";
 import { blake3 } from "@noble/hashes/blake3";

@@ -1,4 +1,4 @@
-// "Final rounds" of docs/formats.md.
+// "Final rounds" of docs/reference/formats.md.
 import { ensure } from "./primitives.js";
 
 export const buildCheckpoint = (results) => [

@@ -1,6 +1,7 @@
 """A coordinator for auditable, replayable and undoable training rounds on volunteer machines.
 
-docs/python-api.md describes the names below. Each is imported at its first use, so that the command
+docs/reference/python-api.md describes the names below. Each is imported at its first use, so
+that the command
 line and the nodes load only what they need.
 """
 

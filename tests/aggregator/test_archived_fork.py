@@ -1,4 +1,5 @@
-"""The step of docs/integrity.md for an archive that has the rounds of an abandoned history."""
+"""The step of docs/reference/integrity.md for an archive that has the rounds of an abandoned
+history."""
 
 import asyncio
 

@@ -1,4 +1,5 @@
-"""The procedure of docs/operations.md for a leaked node directory, while hosts keep training."""
+"""The procedure of docs/guides/operations.md for a leaked node directory, while hosts keep
+training."""
 
 import asyncio
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.formats.layouts import MARKER, format_record_tables
 from tests.formats.vectors import build_vectors
 
-FORMATS_PATH = Path(__file__).parents[2] / "docs" / "formats.md"
+FORMATS_PATH = Path(__file__).parents[2] / "docs/reference/formats.md"
 VECTORS_PATH = FORMATS_PATH.with_name("vectors.json")
 
 

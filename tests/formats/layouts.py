@@ -1,4 +1,4 @@
-"""Derives the record tables of docs/formats.md from the record types."""
+"""Derives the record tables of docs/reference/formats.md from the record types."""
 
 import json
 from typing import get_args, get_origin

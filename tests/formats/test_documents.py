@@ -1,4 +1,4 @@
-"""The record tables of docs/formats.md and docs/vectors.json are true of the code."""
+"""The record tables of docs/reference/formats.md and docs/vectors.json are true of the code."""
 
 import pytest
 

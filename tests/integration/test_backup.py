@@ -1,4 +1,5 @@
-"""The steps of docs/operations.md that move a stopped run, on a run with non-final rounds."""
+"""The steps of docs/guides/operations.md that move a stopped run, on a run with non-final
+rounds."""
 
 import re
 import shutil
@@ -18,7 +19,7 @@ HELD_CODE = "ledger_restored"
 
 
 def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
-    page = (pytestconfig.rootpath / "docs/operations.md").read_text()
+    page = (pytestconfig.rootpath / "docs/guides/operations.md").read_text()
     backup, restore = re.findall(r"^ +(.* tar --.*)$", page, re.MULTILINE)
     path, restored_path = tmp_path / "my-run", tmp_path / "moved/my-run"
     owner = create_small_run(path, first_port=find_free_ports())

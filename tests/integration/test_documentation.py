@@ -68,7 +68,7 @@ SUBSTITUTIONS = {
     r"--machine ([a-f])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
     r"http://127\.0\.0\.1:7400": "URL",
     r"RUN_DIRECTORY": "DIR",
-    r"data add my-run --data \S+": "data add DIR --data docs/added-data.md",
+    r"data add my-run --data \S+": "data add DIR --data docs/reference/added-data.md",
     r"SCENARIO\.toml": "scenarios/rehearsal.toml",
 }
 # Commands that run until they are stopped, and the output which shows that they work.
@@ -165,7 +165,7 @@ def test_commands(page, fill_placeholders):
 
 @pytest.mark.usefixtures("working_directory")
 def test_recovery_commands(tmp_path):
-    commands = list_commands(ROOT / "docs/owner.md")
+    commands = list_commands(ROOT / "docs/guides/owner.md")
     retire, export, backup, restore, start = filter(re.compile(RECOVERY_PATTERN).search, commands)
     create_small_run(path := tmp_path / "my-run", replica_count=1, first_port=find_free_ports())
     url, _, key = options = list_reader_options(path)
@@ -185,7 +185,7 @@ def test_recovery_commands(tmp_path):
 
 
 @pytest.mark.usefixtures("working_directory")
-@pytest.mark.parametrize("page_name", ["operations.md", "storage.md"])
+@pytest.mark.parametrize("page_name", ["guides/operations.md", "reference/storage.md"])
 def test_server_commands(tmp_path, page_name):
     """The page adds a fourth node of one role, and removes the first."""
     commands = filter(re.compile(SERVERS_PATTERN).search, list_commands(ROOT / "docs" / page_name))

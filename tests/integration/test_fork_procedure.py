@@ -1,4 +1,5 @@
-"""The steps of docs/integrity.md after a majority of a group has followed restored replicas."""
+"""The steps of docs/reference/integrity.md after a majority of a group has followed restored
+replicas."""
 
 import asyncio
 import re

@@ -1,4 +1,7 @@
-"""The verifier that follows docs/formats.md agrees with the product. It needs node and npm."""
+"""The verifier that follows docs/reference/formats.md agrees with the product.
+
+It needs node and npm.
+"""
 
 import shutil
 import subprocess

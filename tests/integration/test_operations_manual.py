@@ -1,4 +1,4 @@
-"""The alert rules and the deployment commands of docs/operations.md."""
+"""The alert rules and the deployment commands of docs/guides/operations.md."""
 
 import json
 import re
@@ -33,7 +33,7 @@ def test_new_advisory_alerts_without_a_sample_from_an_hour_ago(
 
 
 def test_installed_files_are_synced_before_the_nodes_start(pytestconfig):
-    page = (pytestconfig.rootpath / "docs/operations.md").read_text()
+    page = (pytestconfig.rootpath / "docs/guides/operations.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     installations = [block for block in blocks if re.search("pip install|systemctl enable", block)]
     assert len(installations) == 3

@@ -265,7 +265,7 @@ def find_free_ports(count):
 
 def adapt_documented_site(directory, node_urls, cache_ports):
     """Return the page's text for each aggregator, with only its paths and addresses replaced."""
-    page = (ROOT / "docs" / "storage.md").read_text()
+    page = (ROOT / "docs/reference/storage.md").read_text()
     cache_path, server = re.search(r"```nginx\n(.*?)\n(.*?)```", page, re.S).groups()
     site = cache_path.replace("/var/cache", str(directory))
     for name, port in cache_ports.items():

@@ -1,4 +1,4 @@
-"""The codecs and the outer optimizer of docs/codecs.md, in plain Python integers."""
+"""The codecs and the outer optimizer of docs/reference/codecs.md, in plain Python integers."""
 
 from bisect import bisect_right
 from fractions import Fraction

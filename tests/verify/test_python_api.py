@@ -34,7 +34,7 @@ def test_malformed_key_is_a_configuration_error(finished_run, owner_key):
 
 @pytest.mark.parametrize("name", ["export_run", "replay_export"])
 def test_documented_parameters_exist(name):
-    page = (Path(__file__).parents[2] / "docs/python-api.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/reference/python-api.md").read_text()
     arguments = re.search(rf"\| `(?:await )?{name}\((.*?)\)`", page)[1].split(", ")
     names = {item.removeprefix("connection.").partition("=")[0] for item in arguments}
     assert names <= inspect.signature(getattr(roundledger, name)).parameters.keys()

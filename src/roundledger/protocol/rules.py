@@ -2,7 +2,8 @@
 
 Code asks `state.rules`, or `manifest.rules` where only the manifest is known, and compares no
 version numbers. Stored ledgers must replay, so a released `Rules` value never changes: a new
-rule is a new field, which only the unreleased revision sets. docs/formats.md states each rule.
+rule is a new field, which only the unreleased revision sets. docs/reference/formats.md states
+each rule.
 """
 
 from dataclasses import dataclass, replace

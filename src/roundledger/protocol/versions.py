@@ -1,4 +1,7 @@
-"""Refuses programs and stored data of another version. docs/formats.md lists every format."""
+"""Refuses programs and stored data of another version.
+
+docs/reference/formats.md lists every format.
+"""
 
 from typing import get_args
 

@@ -1,4 +1,4 @@
-"""The interface between roundledger and a model. See docs/programs.md."""
+"""The interface between roundledger and a model. See docs/reference/programs.md."""
 
 import copy
 import math

@@ -3,7 +3,8 @@
 Sparse updates are mostly clipped to one scale, so a block of totals has few distinct values. Each
 block has its own table of them, and is coded with interleaved rANS. A compression library would
 give other bytes in another release, and the members of a group compare theirs.
-See journal/compact-sums.md and journal/vector-sum-code.md, and docs/storage.md for the layout.
+See journal/compact-sums.md and journal/vector-sum-code.md, and docs/reference/storage.md for the
+layout.
 """
 
 import struct

@@ -1,4 +1,4 @@
-"""Declarative deviations from the honest client. docs/loadtest.md lists them.
+"""Declarative deviations from the honest client. docs/reference/loadtest.md lists them.
 
 To add one, subclass `base.Behavior` with a new tag and list it in `AnyBehavior`.
 """

@@ -1,4 +1,4 @@
-"""Repeats the public draws of a version 1 ledger, as docs/formats.md defines them."""
+"""Repeats the public draws of a version 1 ledger, as docs/reference/formats.md defines them."""
 
 import math
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""The aggregators of each stripe, as docs/storage.md defines the moves of its copies."""
+"""The aggregators of each stripe, as docs/reference/storage.md defines the moves of its copies."""
 
 from dataclasses import dataclass, replace
 

@@ -1,4 +1,5 @@
-"""The run's replicas and aggregators, as docs/formats.md defines the orders that change them."""
+"""The run's replicas and aggregators, as docs/reference/formats.md defines the orders that
+change them."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace

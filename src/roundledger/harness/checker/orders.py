@@ -1,4 +1,5 @@
-"""What the owner's orders have changed, as docs/owner.md and docs/formats.md define it."""
+"""What the owner's orders have changed, as docs/guides/owner.md and docs/reference/formats.md
+define it."""
 
 import sys
 from collections.abc import Mapping

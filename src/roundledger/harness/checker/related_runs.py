@@ -1,4 +1,4 @@
-"""Reports and closing statements, as "Related runs" of docs/formats.md defines them."""
+"""Reports and closing statements, as "Related runs" of docs/reference/formats.md defines them."""
 
 from collections import defaultdict
 from collections.abc import Iterable

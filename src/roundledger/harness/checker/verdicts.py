@@ -1,4 +1,4 @@
-"""Challenges and verdicts, as docs/disputes.md defines them: whom each entry convicts."""
+"""Challenges and verdicts, as docs/reference/disputes.md defines them: whom each entry convicts."""
 
 from collections import defaultdict
 

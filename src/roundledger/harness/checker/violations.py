@@ -1,4 +1,7 @@
-"""The checks, and the collection of their violations. docs/loadtest.md describes each check."""
+"""The checks, and the collection of their violations.
+
+docs/reference/loadtest.md describes each check.
+"""
 
 from collections import Counter
 from dataclasses import dataclass

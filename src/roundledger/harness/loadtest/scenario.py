@@ -1,4 +1,4 @@
-"""The scenario file. docs/loadtest.md describes each setting."""
+"""The scenario file. docs/reference/loadtest.md describes each setting."""
 
 from collections import Counter
 from enum import StrEnum

@@ -1,4 +1,7 @@
-"""Fixed-size encodings of updates and deltas. docs/codecs.md specifies the byte layouts."""
+"""Fixed-size encodings of updates and deltas.
+
+docs/reference/codecs.md specifies the byte layouts.
+"""
 
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs.base import Codec
