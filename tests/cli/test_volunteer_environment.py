@@ -21,7 +21,8 @@ from tests.support.commands import create_small_run
 
 CLIENT_MODULES = (
     "cli.participate cli.participant_runner cli.checkpoints cli.proofs network.runtime "
-    "network.http_client verify.fetch verify.checkpoint_files verify.proof_files"
+    "network.http_client verify.checkpoints.fetch verify.checkpoints.checkpoint_files "
+    "verify.evidence.proof_files"
 )
 
 

@@ -9,7 +9,7 @@ from tests.formats.layouts import MARKER, format_record_tables
 from tests.formats.vectors import build_vectors
 
 FORMATS_PATH = Path(__file__).parents[2] / "docs/reference/formats.md"
-VECTORS_PATH = FORMATS_PATH.with_name("vectors.json")
+VECTORS_PATH = FORMATS_PATH.parents[1] / "vectors.json"
 
 
 def build_documents():
