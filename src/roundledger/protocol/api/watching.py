@@ -14,6 +14,10 @@ class FakeReport(Message, frozen=True):
 class FakeReportReply(Reply, frozen=True):
     # False: a rate limit applies, and the sender may repeat the report later.
     is_taken: bool
+    # Whether the referee's own execution gave the header's result. None: it has not tried yet.
+    is_reproduced: bool | None = None
+    # It has failed to reproduce some contribution, and executes no report before that verdict.
+    has_suspected_fake: bool = False
 
 
 REPORT_FAKE = Endpoint(
