@@ -45,10 +45,10 @@ LEDGER_RULES = {
 DEFAULT_RULES_NAMES = ("version_1", "full", "selective", "selective")
 # With these values, a short run of a tiny model takes the paths of a long run of a large one.
 REDUCED_LIMITS = {
-    "client.reader:ROUNDS_PER_PAGE": 2,
-    "client.transfers:MIN_SNAPSHOT_RANGE_BYTES": 6_000,
-    "client.uploads:MAX_PARALLEL_UPLOADS": 1,
-    "client.weights_cache:MAX_VERSION_COUNT": 1,
+    "client.calls.reader:ROUNDS_PER_PAGE": 2,
+    "client.download.transfers:MIN_SNAPSHOT_RANGE_BYTES": 6_000,
+    "client.duties.uploads:MAX_PARALLEL_UPLOADS": 1,
+    "client.download.weights_cache:MAX_VERSION_COUNT": 1,
     "concurrency:MAX_INLINE_BYTES": 0,
     "server.aggregator.derive.state_transfer:MAX_MISSING_ROUNDS": 2,
     "server.aggregator.pacing:MAX_ATTACHED_PARAMETER_COUNT": 0,
