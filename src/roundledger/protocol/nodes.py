@@ -10,8 +10,8 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey
 
 # No index is used twice, so this limits the nodes of one role over the whole run.
-MAX_NODE_INDEX = 4_095
-NodeIndex = Annotated[int, Meta(ge=0, le=MAX_NODE_INDEX)]
+MAX_NODES_PER_ROLE = 4_096
+NodeIndex = Annotated[int, Meta(ge=0, le=MAX_NODES_PER_ROLE - 1)]
 _Text = Annotated[str, Meta(max_length=4_096)]
 
 
