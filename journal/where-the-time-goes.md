@@ -186,3 +186,8 @@ Before the fault, rounds 2 to 4 committed 2.0 s after their seal, and the median
 | A late joiner at 100 Mbit/s | 188 s | 189 s | 210 | |
 
 The machines were idle for half of the time. Fewer stolen cycles explain an unknown part of the lower CPU time.
+
+## On 24 cores, with a bound on memory
+
+The run above failed for lack of memory, and its fixes have run only on slices. Does the same run on the same 24 machines now reach a goodput of 0.98, with no node killed?
+One machine cannot answer that: the run holds 60 GB of optimizer state beside the hosts' weights, and writes 48 GB per round.
