@@ -124,6 +124,10 @@ def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
         patch.setattr("roundledger.owner.setup.unsigned_run.verify_plugin", Mock(side_effect=error))
         assert_refused_before_the_end(old, new, "the plug-in varies")
 
+    with monkeypatch.context() as patch:
+        patch.setattr("roundledger.owner.succession.inheritance.MAX_INHERITED_KEYS", 0)
+        assert_refused_before_the_end(old, new, "a successor inherits at most 0")
+
     original_call = Session.call_replica
 
     async def report_dispute(session, endpoint, request, **options):

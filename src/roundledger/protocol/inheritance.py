@@ -6,6 +6,11 @@ from roundledger.protocol.enrollment import InviteId, SignUpLink
 from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.profiles import Profile
 
+# `hand-over` checks the count before it ends a run.
+MAX_INHERITED_KEYS = 500_000
+# Of each file that holds them. A key takes under 750 bytes; the rest is for late enrollments.
+MAX_INHERITANCE_BYTES = 1024 * MAX_INHERITED_KEYS
+
 
 class Credit(Record, frozen=True):
     """A key's final work."""

@@ -12,6 +12,7 @@ from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.inheritance import MAX_INHERITANCE_BYTES
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import NodeRole
@@ -132,7 +133,9 @@ class NodeDirectory:
     def read_inherited_invites(self) -> dict[int, InheritedInvite]:
         if not (path := self.path / INVITES_FILE).exists():
             return {}
-        invites = read_record_file(path, "invites", list[InheritedInvite], is_secret=True)
+        invites = read_record_file(
+            path, "invites", list[InheritedInvite], is_secret=True, max_bytes=MAX_INHERITANCE_BYTES
+        )
         return {item.invite.body.participant_index: item for item in invites}
 
     def write_initial_orders(self, orders: list[Signed[Order]]) -> None:
@@ -142,7 +145,9 @@ class NodeDirectory:
         """Return the orders that `run` starts with, after the probations of inherited invites."""
         if not (path := self.path / INITIAL_ORDERS_FILE).exists():
             return []
-        orders = read_record_file(path, "initial-orders", list[Signed[Order]])
+        orders = read_record_file(
+            path, "initial-orders", list[Signed[Order]], max_bytes=MAX_INHERITANCE_BYTES
+        )
         try:
             for order in orders:
                 verify_signature(run.run_id, order, run.manifest.owner_key)

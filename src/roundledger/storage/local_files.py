@@ -121,8 +121,9 @@ def read_record_file(
     *,
     is_secret: bool = False,
     max_version: int = FORMAT_VERSION,
+    max_bytes: int = MAX_RECORD_FILE_BYTES,
 ) -> T:
-    header, _, body = read_file(path, MAX_RECORD_FILE_BYTES, is_secret=is_secret).partition(b"\n")
+    header, _, body = read_file(path, max_bytes, is_secret=is_secret).partition(b"\n")
     prefix, _, version = header.rpartition(b" ")
     if prefix != f"roundledger {kind}".encode():
         raise ConfigurationError(f"{path} is not a roundledger {kind} file")

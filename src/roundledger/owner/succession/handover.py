@@ -30,7 +30,11 @@ from roundledger.owner.setup.parent import (
 from roundledger.owner.setup.placement import Placement
 from roundledger.owner.setup.settings import RunSettings
 from roundledger.owner.succession.carried_data import CarriedDatasets
-from roundledger.owner.succession.inheritance import fetch_inheritance, fetch_inherited_participants
+from roundledger.owner.succession.inheritance import (
+    check_key_count,
+    fetch_inheritance,
+    fetch_inherited_participants,
+)
 from roundledger.owner.succession.successor_cluster import apply_deployment, fetch_machine_hosts
 from roundledger.owner.succession.successor_draft import (
     apply_signed_terms,
@@ -171,6 +175,7 @@ class Predecessor:
             ancestry = await self._fetch_ancestry(session)
             await self._check_terms(session, successor, ancestry)
             await self._check_rounds(session, successor, ancestry)
+            check_key_count(await fetch_inheritance(session, self.owner))
             await issue_actions(session, self.owner, [handover])
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             try:

@@ -19,8 +19,14 @@ from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, Participan
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment, Invite, verify_enrollment
 from roundledger.protocol.entries import Enroll, Entry
-from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.inheritance import AncestorKey, Credit, Inherit, Inheritance
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.inheritance import (
+    MAX_INHERITED_KEYS,
+    AncestorKey,
+    Credit,
+    Inherit,
+    Inheritance,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import (
     Action,
@@ -167,6 +173,14 @@ def select_participants(
 async def fetch_inheritance(session: Session, owner: Owner) -> Inheritance:
     request = OwnerRead(owner.key.sign(owner.run.run_id, OwnerProof()))
     return (await session.call_replica(GET_INHERITANCE, request)).inheritance
+
+
+def check_key_count(inheritance: Inheritance) -> None:
+    if (key_count := len(inheritance.keys)) > MAX_INHERITED_KEYS:
+        raise ConfigurationError(
+            f"the run and its ancestors have {key_count:,} keys, and a successor inherits at most "
+            f"{MAX_INHERITED_KEYS:,}; use `init --from`, whose run starts without keys"
+        )
 
 
 def split_inheritance(
