@@ -15,9 +15,10 @@ from roundledger.client.calls.session import Session
 from roundledger.client.download import shard_mirror
 from roundledger.client.download.shard_mirror import ShardMirror
 from roundledger.client.download.transfers import Downloader
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.storage.dataset_shards import write_shards
+from roundledger.storage.dataset_shards import write_added_dataset, write_shards
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
 from tests.network.support import run_without_stalls, wait_until
@@ -312,3 +313,23 @@ def test_burst_of_a_slow_link_does_not_restore_the_parallel_reads(tmp_path):
     mirror._read_range = read_range
     assert SimulatedLoop().run(scenario()) == []
     assert mirror._reader_count <= 3
+
+
+@pytest.mark.parametrize("is_published", [True, False])
+def test_added_dataset_is_read_from_its_subdirectory(tmp_path, spec, is_published):
+    directory = tmp_path if is_published else tmp_path / "unpublished"
+    directory.mkdir(exist_ok=True)
+    added = write_added_dataset(directory, [Random(1).randbytes(30_000)], SHARD_CHUNK_BYTES)
+    added_indexes = [DATASET_STRIDE_CHUNKS + index for index in INDEXES]
+
+    async def scenario():
+        async with serve_mirror(tmp_path) as (server, _):
+            mirror = ShardMirror(str(server.make_url("/shards")), ShardLayout(spec, SHARDS))
+            # An absent subdirectory must not keep the second read from the first dataset.
+            for _ in range(2):
+                dataset = PartialDataset(spec, added=(added,))
+                missing = await mirror.add_chunks(dataset, INDEXES + added_indexes)
+                assert missing == ([] if is_published else added_indexes)
+            assert mirror.outage is mirror.refusal is None
+
+    run_without_stalls(scenario())

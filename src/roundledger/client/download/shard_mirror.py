@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 
@@ -10,10 +11,12 @@ import aiohttp
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_client import EXCHANGE_ERRORS, Exchange, create_session
+from roundledger.protocol.added_data import ADDED_SHARDS
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.replies import UnavailableError
 from roundledger.training.dataset import PartialDataset
-from roundledger.training.shards import ShardLayout
+from roundledger.training.shards import ShardLayout, get_added_directory_name
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +40,7 @@ class ShardMirror:
         self._url = url.rstrip("/")
         self._layout = layout
         self._download_limit = download_limit
+        self._mirrors = {layout.spec: self}
         self._retry_time = 0.0
         # Fewer after a timeout: on a slow link, parallel reads would all time out together.
         self._reader_count = MAX_PARALLEL_READS
@@ -50,12 +54,29 @@ class ShardMirror:
 
     async def add_chunks(self, dataset: PartialDataset, chunk_indexes: list[int]) -> list[int]:
         """Add chunks until a read fails. Return the indexes of the rest, for the aggregators."""
-        # A mirror has no added dataset.
-        chunk_count = self._layout.chunk_count if dataset.spec == self._layout.spec else 0
-        mirrored_indexes = [index for index in chunk_indexes if index < chunk_count]
-        loop, indexes = asyncio.get_running_loop(), iter(mirrored_indexes)
-        if not mirrored_indexes or loop.time() < self._retry_time:
-            return chunk_indexes
+        indexes_by_spec = defaultdict[DatasetSpec, list[int]](list)
+        for index in chunk_indexes:
+            indexes_by_spec[dataset.locate_chunk(index)[0]].append(index)
+        for spec, indexes in indexes_by_spec.items():
+            await (mirror := self._get_mirror(spec))._read_chunks(dataset, indexes)
+            if mirror.outage:  # The next dataset would wait for the same server.
+                break
+        return [index for index in chunk_indexes if not dataset.has_chunk(index)]
+
+    def _get_mirror(self, spec: DatasetSpec) -> "ShardMirror":
+        """The owner need not publish an added dataset, so each has its own failures."""
+        if spec not in self._mirrors:
+            url, layout = (
+                f"{self._url}/{get_added_directory_name(spec)}",
+                ShardLayout(spec, ADDED_SHARDS),
+            )
+            self._mirrors[spec] = ShardMirror(url, layout, self._download_limit)
+        return self._mirrors[spec]
+
+    async def _read_chunks(self, dataset: PartialDataset, chunk_indexes: list[int]) -> None:
+        loop, indexes = asyncio.get_running_loop(), iter(chunk_indexes)
+        if loop.time() < self._retry_time:
+            return
         start_time, reader_count, slowest_ms = loop.time(), self._reader_count, 1
 
         def record_duration(duration_ms: int) -> None:
@@ -81,7 +102,6 @@ class ShardMirror:
             if self.outage and loop.time() - start_time > READ_TIMEOUT_SECONDS / 2:
                 self._reader_count = max(1, reader_count // 2)
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
-        return [index for index in chunk_indexes if not dataset.has_chunk(index)]
 
     async def _read_records(
         self,
@@ -91,13 +111,14 @@ class ShardMirror:
         record_duration: Callable[[int], None],
     ) -> None:
         for index in indexes:
-            name, offsets = self._layout.locate_record(index)
+            _, leaf_index = dataset.locate_chunk(index)
+            name, offsets = self._layout.locate_record(leaf_index)
             if self._download_limit:
                 await asyncio.sleep(self._download_limit.reserve_delay(len(offsets)))
             start_ms = get_monotonic_ms()
             record = await self._read_range(session, name, offsets)
             record_duration(get_monotonic_ms() - start_ms)
-            dataset.add_chunk(self._layout.verify_record(index, record))
+            dataset.set_chunk(index, self._layout.verify_record(leaf_index, record))
 
     async def _read_range(self, session: aiohttp.ClientSession, name: str, offsets: range) -> bytes:
         headers = _HEADERS | {"Range": f"bytes={offsets[0]}-{offsets[-1]}"}
