@@ -1,16 +1,25 @@
 """An order adds a dataset while hosts, auditors and the referee are at work."""
 
 import asyncio
+from contextlib import closing
+from itertools import pairwise
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation
+from roundledger.owner.added_data import upload_shards
 from roundledger.protocol import orders
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.amendments import Amendments, TrainingAmendment, TrainingChange
 from roundledger.protocol.api import participation
-from roundledger.protocol.api.added_data import STORE_SHARD, StorageGrant, StoreShardRequest
+from roundledger.protocol.api.added_data import (
+    LEASE_MS,
+    STORE_SHARD,
+    StorageGrant,
+    StoreShardRequest,
+)
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.checkpoints import build_checkpoint
@@ -19,12 +28,16 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.server.aggregator.serve import unordered_datasets
 from roundledger.training.dataset import JoinedDataset, WholeDataset
 from roundledger.training.exclusions import ChunkMap, apply_amendments
 from roundledger.training.execution import CorruptInputError, execute_contribution
 from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.sequential import SequentialRun
 from roundledger.training.trace import list_operation_chunks, verify_chunks
+from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.checkpoints.model_card import format_model_card
+from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import build_decoder_recipe, wait_for_completion
@@ -38,7 +51,7 @@ from tests.simulation.added_data import (
     join_datasets,
     store_dataset,
 )
-from tests.simulation.loop import wait_until
+from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.simulation.owner_orders import build_exclusion, build_removal
 from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT, derive_key
@@ -104,11 +117,13 @@ def test_rollback_keeps_each_round_s_data_and_the_export_replays(tmp_path):
 
 @pytest.mark.parametrize("wrong_action", [None, build_addition(1, 100_000)])
 def test_replica_with_a_wrong_mix_convicts_nobody_and_costs_no_slot(wrong_action):
-    cluster, edited_types = create_decoder_cluster(), set()
+    cluster, edited_types, faulty_names = create_decoder_cluster(), set(), []
     wrong = (replace(AMENDMENT, change=wrong_action.change),) if wrong_action else ()
 
     def edit_reply(source, target, endpoint, message_type, data):
-        if source != "replica-0" or message_type not in (Takedowns, participation.Duties):
+        if message_type is participation.Duties and not faulty_names:
+            faulty_names.append(source)  # Hosts do not poll the leader, which the schedule selects.
+        if source not in faulty_names or message_type not in (Takedowns, participation.Duties):
             return data
         edited_types.add(message_type)
         if isinstance(reply := decode(data, message_type), Takedowns):
@@ -266,3 +281,66 @@ def test_ledger_refuses_an_addition_or_an_exclusion_that_does_not_fit():
                 await submit_order(cluster, 2, build_exclusion(cluster.keyed_run, index))
 
     cluster.loop.run(run_scenario())
+
+
+def test_shards_without_an_order_are_deleted_a_lease_after_their_upload(monkeypatch):
+    monkeypatch.setattr(unordered_datasets, "LEASE_MS", lease_ms := 24_000)
+    cluster = create_decoder_cluster()
+
+    def list_stored_indexes():
+        image = cluster.node_disks["aggregator-0"].copy_image()
+        return [index for index in (1, 2, 3) if get_shard_name(index) in image]
+
+    async def run_scenario():
+        # As `hand-over` installs it, before the successor has logged its first orders.
+        with closing(
+            cluster.node_disks["aggregator-0"].open_file(get_shard_name(3), create=True)
+        ) as file:
+            file.append([encode_shard(build_added_dataset(3))])
+            file.sync()
+        await start_and_add(cluster)
+        for index in (2, 3):
+            await store_dataset(cluster, index, AGGREGATOR_NAMES[:1])
+        await asyncio.sleep(0.9 * lease_ms / 1000)
+        await store_dataset(cluster, 2, AGGREGATOR_NAMES[:1])
+        await asyncio.sleep(0.9 * lease_ms / 1000)
+        assert list_stored_indexes() == [1, 2, 3]
+        cluster.kill_process("aggregator-0")
+        cluster.start_node("aggregator-0")
+        await asyncio.sleep(1.2 * lease_ms / 1000)
+        assert list_stored_indexes() == [1, 3]
+
+    cluster.loop.run(run_scenario())
+
+
+def test_upload_keeps_the_lease_of_a_node_that_has_finished():
+    stored = []
+
+    async def store_shard(names, _, request):
+        await asyncio.sleep(1.5 * LEASE_MS / 1000 if names == ["slow"] else 0)
+        stored.append((names[0], asyncio.get_running_loop().time()))
+
+    upload = upload_shards(Mock(call=store_shard), ["fast", "slow"], Mock(), 1, lambda _: b"")
+    SimulatedLoop(0).run(upload)
+    times = [time for name, time in stored if name == "fast"] + [stored[-1][1]]
+    assert max(later - earlier for earlier, later in pairwise(times)) < LEASE_MS / 1000 / 2
+
+
+def test_model_card_names_the_datasets_of_its_round():
+    cluster = create_decoder_cluster()
+
+    async def run_scenario():
+        await start_and_add(cluster)
+        await wait_for_completion(cluster)
+        session = cluster.create_session("user")
+        return [await fetch_verified_certificate(session, cluster.run, number) for number in (2, 3)]
+
+    weights = build_initial_weights(load_program(cluster.run.manifest.recipe))
+    earlier, later = (
+        format_model_card(
+            LoadedCheckpoint(cluster.run, 0, item.finalization.checkpoint, item, weights)
+        )
+        for item in cluster.loop.run(run_scenario())
+    )
+    assert "Added dataset" not in earlier
+    assert f"root {DATASET.spec.root.hex()}, weight 0.9 from round 3 on" in later

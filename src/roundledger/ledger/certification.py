@@ -7,6 +7,7 @@ from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.amendments import select_training
 from roundledger.protocol.certificates import CertifiedNotices, CreditNotice, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
@@ -87,6 +88,9 @@ def build_finalization(
         and item.body.action.includes_round(commit.round_number)
     )
     orders, ancestors = (*list_key_replacements(state), *withdrawals), list_ancestor_statuses(state)
+    training = select_training(state.training_amendments, commit.round_number)
+    additions = tuple(item for item in training if item.change.dataset)
+    notices = CertifiedNotices(additions=additions, ancestors=ancestors, orders=orders)
     return Finalization(
         round_number=commit.round_number,
         checkpoint=state.build_checkpoint(commit),
@@ -103,7 +107,7 @@ def build_finalization(
             for advisory in state.advisories
             if advisory.slot.round_number <= commit.round_number
         ),
-        orders=CertifiedNotices(ancestors=ancestors, orders=orders) if ancestors else orders,
+        orders=notices if additions or ancestors else orders,
     )
 
 

@@ -3,14 +3,14 @@
 import asyncio
 import shutil
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.owner.ordering.orders import present_credential
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.setup.creation import read_text_files
@@ -32,10 +32,16 @@ from roundledger.protocol.added_data import (
     get_byte_offsets,
 )
 from roundledger.protocol.amendments import TrainingAmendment, TrainingChange
-from roundledger.protocol.api.added_data import STORE_SHARD, StorageGrant, StoreShardRequest
+from roundledger.protocol.api.added_data import (
+    LEASE_MS,
+    STORE_SHARD,
+    StorageGrant,
+    StoreShardRequest,
+)
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import AmendTraining
 from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.dataset_shards import (
@@ -49,6 +55,7 @@ from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.training.registry import load_program
 
 MAX_PARALLEL_SHARDS = 4
+RENEWALS_PER_LEASE = 24
 
 
 def check_mixing(recipe: Recipe, byte_count: int) -> None:
@@ -73,17 +80,30 @@ async def upload_shards(
 ) -> None:
     """Return once a majority of the aggregators `node_names` has stored every shard."""
 
+    async def store_shard(node_name: str, index: int) -> None:
+        data = await asyncio.to_thread(read_shard, index)
+        await session.call([node_name], STORE_SHARD, StoreShardRequest(grant, index, data))
+
     async def store_dataset(node_name: str) -> None:
         shard_indexes = iter(range(shard_count))
 
         async def store_shards() -> None:
             for index in shard_indexes:
-                data = await asyncio.to_thread(read_shard, index)
-                await session.call([node_name], STORE_SHARD, StoreShardRequest(grant, index, data))
+                await store_shard(node_name, index)
 
         await run_concurrently(store_shards() for _ in range(MAX_PARALLEL_SHARDS))
 
-    await call_majority(node_names, "store added datasets", store_dataset)
+    async def renew_lease(node_name: str) -> None:
+        """A node that has finished may wait long for the others."""
+        while True:
+            await asyncio.sleep(LEASE_MS / RENEWALS_PER_LEASE / 1000)
+            with suppress(RequestError):
+                await store_shard(node_name, shard_count - 1)
+
+    async with TaskScope() as scope:
+        for name in node_names:
+            scope.create_task(renew_lease(name))
+        await call_majority(node_names, "store added datasets", store_dataset)
 
 
 class DatasetAddition:

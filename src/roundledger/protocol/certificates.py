@@ -4,6 +4,7 @@ from typing import Annotated, Generic
 
 import msgspec
 
+from roundledger.protocol.amendments import Training
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -52,6 +53,8 @@ class AncestorStatus(NamedRecord, frozen=True, kw_only=True):
 class CertifiedNotices(NamedRecord, frozen=True, kw_only=True):
     """Replaces a `Finalization`'s list of orders once it has more than those to state."""
 
+    # Those that had taken effect by the finalization's round.
+    additions: Training = ()
     # The parent first.
     ancestors: tuple[AncestorStatus, ...] = ()
     orders: tuple[Signed[Order], ...] = ()
@@ -74,13 +77,18 @@ class Finalization(Statement, frozen=True):
     # Contributions of the lineage that nobody re-executed and whose executor was convicted later.
     unaudited_convicted_count: Unsigned
     advisories: tuple[Advisory, ...]
-    # Read it through `signed_orders` and `ancestors`.
+    # Read it through `signed_orders`, `additions` and `ancestors`.
     orders: tuple[Signed[Order], ...] | CertifiedNotices
 
     @property
     def signed_orders(self) -> tuple[Signed[Order], ...]:
         """Every change of the replicas' keys, then every withdrawal of this round."""
         return self.orders.orders if isinstance(self.orders, CertifiedNotices) else self.orders
+
+    @property
+    def additions(self) -> Training:
+        """The amendments that added a dataset on which the checkpoint may have been trained."""
+        return self.orders.additions if isinstance(self.orders, CertifiedNotices) else ()
 
     @property
     def ancestors(self) -> tuple[AncestorStatus, ...]:

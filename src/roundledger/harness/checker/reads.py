@@ -249,9 +249,13 @@ class ReadChecker:
             count = getattr(finalization, name)
             require_equal(Check.CERTIFICATE, name, count, min(max(count, minimum), maximum))
         advisories = timeline.list_advisories(log_index)
+        training = timeline.states[log_index].terms.training
         require_fields(
             Check.CERTIFICATE,
             finalization,
+            additions=tuple(
+                i for i in training if i.change.dataset and i.first_round <= round_number
+            ),
             lineage_contribution_count=len(slots),
             advisories=tuple(item for item in advisories if item.slot.round_number <= round_number),
         )

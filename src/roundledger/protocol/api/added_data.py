@@ -7,6 +7,8 @@ from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import NamedStatement, Signed
 
 MAX_SHARD_REQUEST_BYTES = 2 * 1024**2
+# An aggregator deletes a dataset that has no order this long after it got its last shard.
+LEASE_MS = 24 * 3_600_000
 
 
 class StorageGrant(NamedStatement, frozen=True, kw_only=True):

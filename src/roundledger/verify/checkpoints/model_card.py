@@ -5,6 +5,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import replace
 
+from roundledger.protocol.added_data import MAX_WEIGHT_PPM
 from roundledger.protocol.certificates import AncestorStatus, Finalization
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
@@ -252,6 +253,17 @@ def format_model_card(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> 
     return f"{metadata}\n{body}\n{_END_LINE}\n" if metadata else body
 
 
+def _describe_additions(finalization: Finalization) -> dict[str, str]:
+    return {
+        f"Added dataset {added.index}": (
+            f"{added.spec.byte_count:,} bytes, root {added.spec.root.hex()}, weight "
+            f"{added.weight_ppm / MAX_WEIGHT_PPM:g} from round {item.first_round} on"
+        )
+        for item in finalization.additions
+        if (added := item.change.dataset)
+    }
+
+
 def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
     manifest = loaded.run.manifest
     recipe = manifest.recipe
@@ -266,6 +278,8 @@ def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
         "Parameters": f"{recipe.parameter_count:,}, as float32 multiples of 2^-16",
         "Dataset": f"{recipe.dataset.byte_count:,} bytes, root {recipe.dataset.root.hex()}",
     }
+    if loaded.certificate:
+        facts |= _describe_additions(loaded.certificate.finalization)
     if recipe.base_model:
         facts["Base model"] = f"{_format_code(recipe.base_model)}, whose training no audit covers"
     if any(file.name == LICENSE_NAME for file in recipe.files):

@@ -20,6 +20,7 @@ from roundledger.protocol.signatures import verify_signature
 from roundledger.protocol.takedowns import ChunkRange, list_range_indexes
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.repair.dataset_shards import fetch_peer_chunks
+from roundledger.server.aggregator.serve.unordered_datasets import UnorderedDatasets
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.added_shards import AddedShards
 from roundledger.server.aggregator.tasks import (
@@ -48,6 +49,7 @@ class AddedDataService:
         self._ledger = ledger
         self._is_removed = is_removed
         self._disk = context.node_disk or context.disk
+        self._unordered = UnorderedDatasets(self._disk, ledger)
         # Of a removal whose signature was verified.
         self._erased_ranges: tuple[ChunkRange, ...] = ()
         # The dataset and the shard index of each, in the order of their discovery.
@@ -65,6 +67,9 @@ class AddedDataService:
         return self._listed_count == len(self.specs) and not self._damaged_shards
 
     async def run(self) -> None:
+        await run_concurrently([self._unordered.run(), self._maintain_datasets()])
+
+    async def _maintain_datasets(self) -> None:
         while not self.specs:
             await self._ledger.wait_for_change()
         repair = self._changes.run_reconciler(self._repair_shards, REPAIR_RETRY_MS)
@@ -86,6 +91,7 @@ class AddedDataService:
                     f"the node directory of aggregator {self._context.node_index} has "
                     f"{free_bytes:,} free bytes, and the dataset needs {remaining_bytes:,} more"
                 )
+            await self._unordered.renew_lease(spec)
             await self._update_shard(spec, shard_index, records)
         return Empty()
 
@@ -151,6 +157,7 @@ class AddedDataService:
             for shard_index in shard_indexes:
                 self._record_damage(spec, shard_index)
             self._listed_count += 1
+            await self._unordered.check_markers()
 
     async def _scrub_shards(self) -> NoReturn:
         """A random start covers all shards even if no process lives for a whole pass."""
