@@ -37,6 +37,7 @@ from roundledger.client.events import (
     ServersChanged,
 )
 from roundledger.client.execution.compute import ComputeEngine
+from roundledger.client.execution.mismatch_reports import is_mismatch_shared
 from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.client.execution.runner import ProgramRunner, SlotRunner
 from roundledger.client.successors.restores import LedgerRestoredError, RestoreWatcher
@@ -74,6 +75,8 @@ ENROLLMENT_HEDGE_MS_PER_HOST = 2
 MIN_SUSPICION_ROUNDS = 4
 # After an outage, the deadline approaches again while a host still waits for its next attempt.
 MAX_BACKOFF_ROUND_FRACTION = 1 / 10
+# A check of references can take 24 executions, so the interval between two doubles up to this.
+MAX_CHECK_INTERVAL_ROUNDS = 32
 
 
 class _ReferenceLostError(RoundledgerError):
@@ -203,8 +206,9 @@ class Participant:
         """Return the ledger's verdict on a header of `ChallengeOpened`, after `answer_disputes`."""
         return await fetch_challenge_outcome(self._context, header)
 
-    async def _enroll_key(self) -> None:
-        await self._verify_release()
+    async def _enroll_key(self) -> bool:
+        """Return False if the participant must not sign anything yet."""
+        may_sign = await self._check_references()
         _, reply = await self._context.session.select_replica(
             ENROLL,
             EnrollRequest(self._enrollment),
@@ -214,10 +218,15 @@ class Participant:
         if self._enrollment.invite.body.fixed_index is None:
             self._context.participant_index = reply.participant_index
             self._context.session.set_affinity(reply.participant_index)
+        return may_sign
 
     async def _perform_duties(self) -> Departure:
-        await self._enroll_key()
+        may_sign, round_count = await self._enroll_key(), 1
         self._context.emit_event(Enrolled(self.participant_index))
+        while not may_sign:
+            await asyncio.sleep(round_count * self._context.resources.round_ms / 1000)
+            round_count = min(2 * round_count, MAX_CHECK_INTERVAL_ROUNDS)
+            may_sign = await self._check_references()
         with self._context.downloader:
             async with TaskScope() as scope:
                 return await self._poll_duties(scope)
@@ -301,6 +310,16 @@ class Participant:
         """The referee is usually faster than the check that tells the user of a hardware fault."""
         for responder, _ in self._dispute_tasks.values():
             await wait_for_event(responder.recomputed_event, self._context.resources.round_ms)
+
+    async def _check_references(self) -> bool:
+        """Return False if this machine and a referee both fail to reproduce audited work."""
+        try:
+            await self._verify_release()
+        except ReferenceMismatchError as error:
+            if not await is_mismatch_shared(self._context, error):
+                raise
+            return False
+        return True
 
     async def _verify_release(self, *, is_required: bool = False) -> None:
         """Final rounds test a plug-in or a GPU on real inputs, which the self-test lacks."""

@@ -11,7 +11,7 @@ from roundledger.client.calls.reader import Reader
 from roundledger.protocol.api.reads import RoundReply
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.checkpoints import build_checkpoint
-from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run
@@ -31,6 +31,9 @@ MAX_SAMPLED_ROUNDS = 56
 
 class ReferenceMismatchError(ConfigurationError):
     """This machine reproduces none of the audited final contributions that it tried."""
+
+    # The first of them.
+    header: Header | None = None
 
 
 class Reference(NamedTuple):
@@ -80,7 +83,7 @@ async def _iterate_references(
     final_round: int,
     is_referee: bool,
     tried_slots: Container[Slot],
-) -> AsyncIterator[Reference]:
+) -> AsyncIterator[tuple[Header, Reference]]:
     """Yield each executor's latest audited work: a wrong release may match in early rounds only.
 
     A referee's mistake convicts others, so it uses only the latest round that has any.
@@ -111,7 +114,7 @@ async def _iterate_references(
                 continue
             tried_indexes.add(header.body.executor_index)
             stripe_weights = await fetch_base_weights(reader, run.manifest, reply)
-            yield Reference.from_header(header, stripe_weights)
+            yield header.body, Reference.from_header(header, stripe_weights)
         if len(tried_indexes) == max_count or (is_referee and tried_indexes):
             return
 
@@ -139,22 +142,24 @@ async def verify_against_references(
         return execution.compute_result(run.run_id, slot) == result
 
     mismatches = []
-    async for reference in _iterate_references(
+    async for header, reference in _iterate_references(
         run, program, reader, final_round, is_referee, tried_slots
     ):
         if await is_reproduced(reference):
             return True
-        slot = reference.slot
-        mismatches.append(f"host {slot.host_index} in final round {slot.round_number}")
+        mismatches.append(header)
     for reference in fallbacks:
         if await is_reproduced(reference):
             return True
     if not mismatches:
         return False
-    raise ReferenceMismatchError(
+    slot = mismatches[0].slot
+    error = ReferenceMismatchError(
         f"this machine does not reproduce any of {len(mismatches)} audited contributions, such as "
-        f"that of {mismatches[0]}; "
+        f"that of host {slot.host_index} in final round {slot.round_number}; "
         f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
         "started. If it is installed, colluders have finalized those as fakes, which the owner can "
         "have judged with `roundledger confirm-referee`"
     )
+    error.header = mismatches[0]
+    raise error

@@ -51,6 +51,7 @@ class FakeReports:
         # By address, oldest first. Each has one at a time.
         self._pending: dict[str, Header] = {}
         self._suspended_until_ms: LruCache[str, int] = LruCache(MAX_TRACKED_KEY_COUNT)
+        self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
         self._is_idle = False
         self._changes = ChangeNotifier()
@@ -60,13 +61,16 @@ class FakeReports:
         await self._follower.wait_for_index(request.min_log_index)
         address = caller_address.get()
         is_suspended = get_monotonic_ms() < (self._suspended_until_ms.get(address) or 0)
-        if not (
-            is_suspended or address in self._pending or len(self._pending) >= MAX_PENDING_COUNT
-        ):
+        is_full = address in self._pending or len(self._pending) >= MAX_PENDING_COUNT
+        if not (is_suspended or is_full):
             self._pending[address] = request.header
             self._changes.notify()
-        is_taken = self._pending.get(address) == request.header
-        return FakeReportReply(self._follower.state.position, is_taken)
+        return FakeReportReply(
+            self._follower.state.position,
+            is_taken=self._pending.get(address) == request.header,
+            is_reproduced=self._is_reproduced.get(request.header),
+            has_suspected_fake=any(True for _ in self._suspect_cases),
+        )
 
     def append_case(self, cases: Iterable[Case]) -> list[Case]:
         """Return the referee's `cases`, and behind them the report that is being executed."""
@@ -81,7 +85,7 @@ class FakeReports:
             (address, header), start_ms = next(iter(self._pending.items())), get_monotonic_ms()
             is_false = False
             try:
-                is_false = not await self._check_report(header)
+                is_false = self._is_reproduced.put(header, not await self._check_report(header))
             except CorruptMemoryError:
                 raise
             except RoundledgerError as error:
