@@ -1,6 +1,5 @@
 """A successor's files hold the largest inheritance that `hand-over` accepts."""
 
-
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.enrollment import Invite, InviteHolder, Party, SignUpLink
