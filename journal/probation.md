@@ -56,4 +56,6 @@ On real processes the second conviction no longer appears in `delays_by_round`, 
 A hostile key can compute its trial honestly and fake later, which costs one restart as before.
 
 **What failed.** With a trial for every header, the second conviction of the documentation's cheater had no fraud proof, because nobody plays a game about a trial.
-A header in the first tenth of a round therefore needs none. The first version also exempted recomputed slots, and a returned key faked one as a substitute.
+Exempting a header in the first tenth of a round restored that proof, and let every fast faulty machine cause a second rollback: an audit can take longer than a round, however short the slot is.
+The proof was never lost, because the key's first conviction has one. `roundledger proof` now takes the latest offence that has a short proof, and no header is exempt.
+The first version also exempted recomputed slots, and a returned key faked one as a substitute.

@@ -25,7 +25,6 @@ def create_returned_script():
     start_probation(script)
     script.open_round()
     script.accept_hosts(OTHERS)
-    script.time_ms += script.state.policy.round_ms // 10
     return script
 
 

@@ -144,16 +144,7 @@ def test_referees_share_the_checks(standby_delay_ms):
     assert max(counts) <= 0.8 * incident.counts[entries.RecordVerdict]
 
 
-EARLY_HEADER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a header in a round's first tenth has no trial"
-)
-
-
-@pytest.mark.parametrize(
-    "slowness",
-    [pytest.param((), marks=EARLY_HEADER), (PaceDevice(ROUND_MS // 2),)],
-    ids=["fast", "slow"],
-)
+@pytest.mark.parametrize("slowness", [(), (PaceDevice(ROUND_MS // 2),)], ids=["fast", "slow"])
 def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback(slowness):
     incident = Incident(faulty_count=1, check_rounds=0.55, last_round=14)
     start_participant = incident.cluster.start_participant

@@ -7,6 +7,8 @@ from roundledger.harness.scripted import ParticipantEnded
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.probation import ProbationStatus
+from roundledger.verify.downloads import fetch_conviction_evidence
+from roundledger.verify.evidence.findings import verify_evidence
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
@@ -95,7 +97,7 @@ def test_persistently_wrong_machine_is_banned_at_its_second_conviction():
     assert state.participants[0].credited_round_count == 0
 
 
-def test_second_conviction_of_a_fast_key_has_a_fraud_proof_too():
+def test_key_that_fails_its_trial_keeps_the_fraud_proof_of_its_first_conviction():
     cluster = create_long_cluster(round_ms=10_000, window_ms=5_000)
 
     async def run_scenario():
@@ -104,7 +106,9 @@ def test_second_conviction_of_a_fast_key_has_a_fraud_proof_too():
             behaviors = [CorruptOperation()] * (index == 0)
             cluster.start_participant(index, is_auditor=True, behaviors=behaviors)
         await wait_for_departure(cluster)
-        return await cluster.wait_for_state(lambda state: state.convictions)
+        state = await cluster.wait_for_state(lambda state: state.convictions)
+        assert state.audits.pardons and state.convictions[0].offence is Offence.FALSE_HEADER
+        return await fetch_conviction_evidence(cluster.create_session("user"), cluster.run, 0)
 
-    state = cluster.loop.run(run_scenario())
-    assert state.audits.pardons and state.convictions[0].offence is Offence.FALSE_OPERATION
+    findings = verify_evidence(cluster.loop.run(run_scenario()), cluster.run.manifest.owner_key)
+    assert findings.kind == "fraud" and "conviction" in findings.checks_run

@@ -2,15 +2,11 @@
 
 from collections.abc import Iterable, Iterator
 
-from roundledger.ledger.audits.trials import has_pending_trial, needs_trial
+from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.conditions import count_delivered_slots
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.identifiers import ParticipantIndex
-
-# Within this share of a round, a header is from a slot so short that its audit and a dispute end
-# before the deadline. Only a dispute gives a fraud proof.
-EARLY_ROUND_FRACTION = 1 / 10
 
 
 def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
@@ -22,9 +18,7 @@ def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
         return False
     round_ = state.rounds[header.slot.round_number]
     is_needed = count_delivered_slots(state, round_) < state.policy.min_contributions
-    is_early = time_ms < round_.opened_ms + EARLY_ROUND_FRACTION * state.policy.round_ms
-    is_early &= not has_pending_trial(state, header.executor_index)
-    return not (is_early or (is_needed and time_ms >= round_.deadline_ms))
+    return not (is_needed and time_ms >= round_.deadline_ms)
 
 
 def iterate_substitutes(

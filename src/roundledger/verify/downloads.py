@@ -221,9 +221,17 @@ async def fetch_credit_evidence(
 async def fetch_conviction_evidence(
     session: Session, run: Run, participant_index: ParticipantIndex
 ) -> ConvictionEvidence:
-    notice = await fetch_conviction_notice(session, participant_index)
-    conviction = notice.body.conviction
-    return ConvictionEvidence(await _fetch_offence(Reader(session), run, conviction), notice)
+    """If the latest conviction has no short proof, as after a trial, prove an earlier offence."""
+    notice, reader = await fetch_conviction_notice(session, participant_index), Reader(session)
+    latest = notice.body.conviction
+    convictions = latest, *(await reader.fetch_incidents()).list_all_convictions()
+    provable = (
+        item
+        for item in convictions
+        if item.participant_index == participant_index
+        and item.offence in (Offence.FALSE_OPERATION, Offence.EQUIVOCATION)
+    )
+    return ConvictionEvidence(await _fetch_offence(reader, run, next(provable, latest)), notice)
 
 
 async def fetch_conviction_notice(

@@ -29,16 +29,12 @@ def has_trial(state: LedgerState, header: Header) -> bool:
     return any(item.body == header for item in list_trials(state))
 
 
-def has_pending_trial(state: LedgerState, index: ParticipantIndex) -> bool:
-    return any(item.body.executor_index == index for item in list_trials(state))
-
-
 def can_request_trial(state: LedgerState, header: Header) -> bool:
     index = header.executor_index
     return (
         needs_trial(state, index)
         and judge_header(state, header) is Admission.ADMISSIBLE
-        and not has_pending_trial(state, index)
+        and all(item.body.executor_index != index for item in list_trials(state))
     )
 
 
