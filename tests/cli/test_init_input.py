@@ -61,3 +61,14 @@ def test_plan_refuses_an_edit_that_the_signed_run_ignores(tmp_path, edit):
     run_json("init", tmp_path)
     (tmp_path / "run.toml").write_text(run_file + edit)
     assert "ignores the edit" in run_failing("plan", tmp_path)
+
+
+def test_init_names_the_secret_file_of_each_bucket(tmp_path):
+    store = 'endpoint_url = "https://s3.example.org"\n'
+    (tmp_path / "run.toml").write_text(
+        f'{RUN_FILE}[nodes.aggregator.archive]\n{store}bucket = "a"\n'
+        f'[nodes.aggregator.mirror]\n{store}bucket = "b"\npublic_url = "https://example.org"\n'
+    )
+    notes = run_command("init", tmp_path).stderr
+    for bucket, file_name in (("a", "archive.secret"), ("b", "mirror.secret")):
+        assert f"bucket {bucket!r} as {tmp_path}/nodes/aggregator-*/keys/{file_name}," in notes

@@ -167,6 +167,12 @@ def initialize_run(
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
         report_run(create_run(directory, settings, report_note=print_notes), as_json)
+        for archive in settings.nodes.aggregator.list_archives():
+            secret_path = run_directory.nodes_path / "aggregator-*" / archive.secret_key_file
+            print_notes(
+                f"Before the aggregators start, save the secret key of bucket {archive.bucket!r} "
+                f"as {secret_path}, with mode 0600."
+            )
 
 
 def _size_work(

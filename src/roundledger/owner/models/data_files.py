@@ -124,7 +124,7 @@ def describe_files(title: str, summaries: Sequence[FileSummary]) -> Iterator[str
             groups[get_label(item.path.absolute().relative_to(root))].append(item)
         if len(groups) <= MAX_LISTED_ROWS:
             break
-    yield f"{title}, in {root}:"
+    yield f"{title}, in {root.resolve()}:"
     for label, items in groups.items():
         file_count = f"{len(items):,} files, " if len(items) > 1 else ""
         size = format_bytes(sum(item.byte_count for item in items))
