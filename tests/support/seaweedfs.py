@@ -49,6 +49,14 @@ def create_s3_client(settings):
     )
 
 
+def list_port_options(first_port):
+    """Give each service an HTTP port and a gRPC port, and keep its socket out of /tmp."""
+    services = ("s3", "master", "volume", "filer")
+    options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
+    ports = [f"{option}={port}" for port, option in enumerate(options, first_port)]
+    return [*ports, "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]
+
+
 @contextmanager
 def start_seaweedfs(directory):
     """Yield the settings of an archive in an empty bucket."""
@@ -57,17 +65,13 @@ def start_seaweedfs(directory):
     anonymous = {"name": "anonymous", "actions": [f"Read:{PUBLIC_BUCKET}"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity, anonymous]}))
     write_file(directory / "secret", f"{SECRET_KEY}\r\n".encode("utf-8-sig"), is_secret=True)
-    services = ("s3", "master", "volume", "filer")
-    options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
     first_port = find_free_ports()
-    ports = range(first_port, first_port + len(options))
     arguments = [
         *("weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"),
         *("-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-volume.max=32"),
-        *("-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"),
-        *(f"{option}={port}" for option, port in zip(options, ports, strict=True)),
+        *list_port_options(first_port),
     ]
-    url = f"http://127.0.0.1:{ports[0]}"
+    url = f"http://127.0.0.1:{first_port}"
     settings = ArchiveSettings(url, BUCKET, ACCESS_KEY, str(directory / "secret"))
     client = create_s3_client(settings)
     with run_program(arguments, directory) as process:
