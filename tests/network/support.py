@@ -224,9 +224,9 @@ def connect_peer(port, identity=None, tls_context=None, link=None, **settings):
 
 
 @asynccontextmanager
-async def start_peer(tls_directory=None, identity=None):
+async def start_peer(tls_directory=None, identity=None, **settings):
     service = EchoService()
-    settings = PeerSettings(connect_timeout_ms=TIMEOUT_MS)
+    settings = PeerSettings(connect_timeout_ms=TIMEOUT_MS, **settings)
     server = PeerServer(service, identity or build_identity("replica-0"), settings)
     server_context = tls_directory and build_peer_contexts(tls_directory, "replica-0").server
     client_context = tls_directory and build_peer_contexts(tls_directory, "replica-1").client

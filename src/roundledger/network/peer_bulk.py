@@ -7,6 +7,7 @@ Under TLS, requests travel in `bulk_records`. See journal/upload-path.md.
 import asyncio
 import os
 import secrets
+import select
 import socket
 import ssl
 import struct
@@ -17,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import islice
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from roundledger.network.bulk_records import (
     KEY_BYTES,
@@ -97,10 +98,10 @@ class BulkConnection:
         return read_statistics(self._socket) if self._socket else None
 
     def is_expired(self) -> bool:
-        """An idle connection sends no pings, so the peer closes it at its silence timeout."""
+        """An idle connection sends no pings, so the peer closes it at its own silence timeout."""
         idle_ms = 1000 * (time.monotonic() - self._last_send_time)
         is_key_spent = self._records is not None and self._records.byte_count > MAX_BYTES_PER_KEY
-        return is_key_spent or idle_ms > self._settings.silence_timeout_ms / 2
+        return is_key_spent or idle_ms > self._settings.silence_timeout_ms / 2 or self._has_input()
 
     def abort(self) -> None:
         """Make an `exchange` on another thread fail."""
@@ -113,6 +114,12 @@ class BulkConnection:
     def close(self) -> None:
         if self._socket:
             self._socket.close()
+
+    def _has_input(self) -> bool:
+        """The peer's first ping precedes its timeout, which may be shorter than this node's."""
+        poller = select.poll()
+        poller.register(cast(socket.socket, self._socket), select.POLLIN)
+        return bool(poller.poll(0))
 
     def _connect(self) -> socket.socket:
         timeout_ms = self._settings.connect_timeout_ms

@@ -34,9 +34,11 @@ MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 # Longer than two retransmission timeouts.
 ARRIVAL_TIMEOUT_SECONDS = 1
 _TICKS_PER_SILENCE_TIMEOUT = 8
-# Pings keep the gaps between frames within both limits. The peer's timeout may be shorter.
+# Pings keep the gaps between frames within this limit.
 _MAX_GAP_TICKS = 3
-_MAX_GAP_SECONDS = 1.5
+# The peer's timeout, and so its gaps, may be longer. This much silence asks it for a ping.
+_PING_REQUEST_TICKS = 5
+_PING_REQUEST_CALL_ID = 1
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
 
@@ -51,6 +53,7 @@ class FrameKind(IntEnum):
     FRAGMENT = 5
     # The fragments of this call id will not be completed.
     DISCARD = 6
+    # One with a call id asks for another without.
     PING = 7
     # Has no payload. Its size is that of a message whose fragments are queued at the sender.
     ANNOUNCE = 8
@@ -318,6 +321,8 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
                 self.handle_record_key(bytes(data))
             elif self._frame_kind < FrameKind.FRAGMENT:
                 self.handle_message(self._frame_call_id, self._frame_kind, data)
+            elif self._frame_kind == FrameKind.PING and self._frame_call_id:
+                self._write_frame(0, FrameKind.PING, b"")
 
     def _continue_handshake(self, handshake: Handshake, data: Buffer) -> None:
         if (message := handshake.receive_message(data)) is not None:
@@ -393,9 +398,9 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             return
         self._is_record_slow = self._has_partial_record
         self._set_threshold(0)
-        max_gap_ticks = min(_MAX_GAP_TICKS, _MAX_GAP_SECONDS // self._tick_seconds)
-        if self._handshake is None and self._idle_tick_count + 1 >= max_gap_ticks:
-            self._write_frame(0, FrameKind.PING, b"")
+        is_overdue = self._silent_tick_count == _PING_REQUEST_TICKS
+        if self._handshake is None and (is_overdue or self._idle_tick_count + 1 >= _MAX_GAP_TICKS):
+            self._write_frame(_PING_REQUEST_CALL_ID if is_overdue else 0, FrameKind.PING, b"")
         self._idle_tick_count += 1
         if self._has_large_output:
             self._observe_delivery()
