@@ -13,11 +13,13 @@ import uvloop
 from msgspec.structs import replace
 
 from roundledger.client.calls.connection import connect_run
+from roundledger.network import http_client
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.resolver import resolve_host
 from roundledger.network.settings import PeerSettings
+from roundledger.network.tls import get_client_context
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import FORMAT_VERSION
@@ -157,12 +159,6 @@ def test_proxy_with_tls_needs_a_certificate_of_the_system_roots(tmp_path, monkey
         call_through_proxy(tmp_path, monkeypatch, setting, context=context)
 
 
-@pytest.mark.xfail(
-    asyncio.sslproto.SSLProtocol._abort.__code__.co_argcount == 1,
-    strict=True,
-    raises=AssertionError,
-    reason="this asyncio raises TypeError when it aborts TLS inside TLS",
-)
 def test_tls_proxy_that_closes_a_tunnel_causes_no_traceback(tmp_path, monkeypatch, caplog):
     async def close_tunnel(reader, writer):
         with closing(writer):
@@ -183,6 +179,26 @@ def test_tls_proxy_that_closes_a_tunnel_causes_no_traceback(tmp_path, monkeypatc
     (tmp_path / "roots.pem").write_bytes(authority.root_certificate)
     monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "roots.pem"))
     monkeypatch.setenv("no_proxy", "")
+    asyncio.run(scenario())
+    assert "Traceback" not in caplog.text
+
+
+def test_tunnel_that_is_aborted_as_its_output_drains_causes_no_traceback(tmp_path, caplog):
+    async def scenario():
+        context, loop = build_context(tmp_path, authority), asyncio.get_running_loop()
+        server = await loop.create_server(asyncio.Protocol, "127.0.0.1", 0, ssl=context)
+        with closing(server):
+            _, writer = await asyncio.open_connection(
+                *server.sockets[0].getsockname(), ssl=get_client_context(TRUST)
+            )
+            http_client._patch_tunnel(writer.transport)
+            protocol = writer.transport._ssl_protocol
+            protocol._transport.set_write_buffer_limits(0)
+            protocol.resume_writing = protocol._transport.abort
+            writer.write(bytes(16 * 1024**2))
+            await writer.wait_closed()
+
+    authority = RunAuthority(RUN_ID, OWNER_SEED)
     asyncio.run(scenario())
     assert "Traceback" not in caplog.text
 

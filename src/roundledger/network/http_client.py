@@ -5,6 +5,7 @@ import socket
 import ssl
 import urllib.request
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -71,6 +72,22 @@ class _TlsProxyConnector(_Connector):
         # Only the request to the proxy itself has no proxy.
         _exchange_state.get().is_verifying_proxy = is_proxy = req.proxy is None
         return self._proxy_context if is_proxy else super()._get_ssl_context(req)
+
+    async def _start_tls_connection(
+        self, underlying_transport: asyncio.Transport, *arguments: Any, **options: Any
+    ) -> Any:
+        with suppress(AttributeError):  # uvloop needs no patch.
+            _patch_tunnel(underlying_transport)
+        return await super()._start_tls_connection(underlying_transport, *arguments, **options)
+
+
+def _patch_tunnel(transport: Any) -> None:
+    """Avoid two errors of asyncio's TLS inside TLS. See journal/tls-proxy-tracebacks.md."""
+    tcp_transport = transport._ssl_protocol._transport
+    report_loss = tcp_transport._call_connection_lost
+    tcp_transport._call_connection_lost = lambda error: tcp_transport._sock and report_loss(error)
+    # The tunnel's own `close` can call this, and would fail after an immediate abort.
+    transport._force_close = lambda _: transport._loop.call_soon(transport.abort)
 
 
 class _Resolver(AbstractResolver):
