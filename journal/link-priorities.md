@@ -50,6 +50,8 @@ Its goodput was 0.892 with the fast growth, 0.992 with the slow one, and 0.998 a
 - **The slow start cost round 1 on an idle link.** 51 hosts needed 200 MB of weights, and 26 of 117 slots were lost. While only participants wait, the first estimate now gains 60% per interval, and at the first
   congestion returns to its value of three intervals earlier. Two runs then lost 2 and 0 slots.
   A first version let readers inherit that estimate, and ignored round trips to loopback addresses. Rounds of the download surge then took 15 to 35 s instead of 8. Readers now start from the slow estimate, and the second change was dropped.
+- **Readers that wait for a core acknowledge late,** by up to 40 ms. Twelve on the server's machine that read every 50 ms held the estimate at 4 to 13 MB/s. Delay and loss no longer count on a connection with loopback's
+  segments and round trip, and the estimate reached 1,258 MB/s. The load test's proxy has Ethernet's segments, so its links still show them. The kernel does not tell a remote reader's late acknowledgements from a queue.
 - **A queue without a known rate had no timeout,** on the assumption that the rate was growing. Repair and relays can disturb every sample, so that it neither grows nor falls, and a reader then
   reached its own timeout. That may be why one `fetch` exited with 5 beside a wiped aggregator; that run was not reproduced. The wait now ends after at most 9 s.
 

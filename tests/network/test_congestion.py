@@ -103,6 +103,11 @@ def test_clients_that_are_all_slow_get_more_transfers_and_not_a_lower_rate():
         (60_000, TcpStatistics(60_000, 0, 9_000, 3, 8_001), True),
         (60_000, TcpStatistics(60_000, 0, 4_000, 3, 8_001), None),
         (60_000, TcpStatistics(90_000, 1, 4_000, 3, 4_000), None),
+        # A reader on the server's machine delays its acknowledgements while it waits for a core.
+        (60_000, TcpStatistics(90_000, 1, 9_000, 3, 0, 10, 65_483), False),
+        (60_000, TcpStatistics(60_000, 0, 9_000, 3, 8_001, 10, 65_483), True),
+        (60_000, TcpStatistics(90_000, 0, 9_000, 3, 0, 10, 1_448), True),
+        (60_000, TcpStatistics(90_000, 0, 9_000, 3, 0, 500, 65_483), True),
     ],
 )
 def test_connection_shows_delay_loss_and_backlog(before_rtt_us, after, expected):

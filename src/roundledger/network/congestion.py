@@ -22,6 +22,9 @@ MIN_TRANSFER_BYTES_PER_SECOND = 32 * KIBIBYTE
 MAX_TRANSFER_BYTES_PER_SECOND = 256 * KIBIBYTE
 MAX_QUEUE_DELAY_US = 12_000
 MIN_BACKLOG_PROGRESS_BYTES = 8 * KIBIBYTE
+# A connection with both stays on this machine. The load test's links have Ethernet's segments.
+MIN_LOCAL_SEGMENT_BYTES = 16 * KIBIBYTE
+MAX_LOCAL_RTT_US = 100
 # More than the pings of a connection whose peer has stopped working.
 MIN_DELIVERY_BYTES = KIBIBYTE
 CONGESTED_FRACTION = 2 / 3
@@ -105,6 +108,9 @@ def is_congested(
     acknowledged_bytes = after.acknowledged_bytes - before.acknowledged_bytes
     if after.unsent_bytes and acknowledged_bytes < MIN_BACKLOG_PROGRESS_BYTES:
         return None  # Otherwise, clients that do not read could lower the rate of all others.
+    if after.segment_bytes >= MIN_LOCAL_SEGMENT_BYTES and after.min_rtt_us <= MAX_LOCAL_RTT_US:
+        # Its acknowledgements are late only if its reader lacks a core. A proxy may have a backlog.
+        return after.unsent_bytes > recent_bytes
     if after.retransmit_count > before.retransmit_count or after.unsent_bytes > recent_bytes:
         return True
     if (acknowledgement_count := after.received_segment_count - before.received_segment_count) <= 0:
