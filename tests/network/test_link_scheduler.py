@@ -76,7 +76,7 @@ def test_many_connections_gain_an_address_nothing(link):
 
 def test_excess_downloads_are_told_when_to_return_and_status_names_the_link(link):
     problems = ProblemRegistry()
-    link.loop.create_task(report_full_link(link.scheduler, problems))
+    link.loop.create_task(report_full_link(link.scheduler.describe_overload, problems))
 
     async def list_codes():
         return [problem.code for problem in problems.list_problems()]

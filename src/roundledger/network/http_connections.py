@@ -74,6 +74,8 @@ class ClientLimits:
         self.settings = settings
         self.link = link
         self.connections: set[ClientConnection] = set()
+        # Those that are closed, and whose requests are still being handled.
+        self.abandoned_connections: set[ClientConnection] = set()
         # By address, in the order in which their latest replies ended. Some are busy again.
         self._idle_connections: defaultdict[str, OrderedDict[ClientConnection, None]] = defaultdict(
             OrderedDict
@@ -350,7 +352,10 @@ class ClientConnection(HttpStream):
 
     def _release_if_unused(self) -> None:
         # An abandoned long poll keeps its slot, or a client could leave any number behind.
-        if self.is_closed and not self.is_busy and self in self.limits.connections:
+        if self.is_closed and self.is_busy:
+            self.limits.abandoned_connections.add(self)
+        elif self.is_closed and self in self.limits.connections:
+            self.limits.abandoned_connections.discard(self)
             self.limits.connections.remove(self)
             self.limits.remove_idle_connection(self)
             self._permit.release()

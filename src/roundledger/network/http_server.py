@@ -167,7 +167,11 @@ class HttpServer:
         return self._limits.counters["round_requests"]
 
     def count_connections(self) -> int:
-        return self.listener.share.used
+        """Omit those that their clients have closed. They count against limits until a reply."""
+        return self.listener.share.used - len(self._limits.abandoned_connections)
+
+    def describe_overload(self) -> str | None:
+        return self._limits.link.describe_overload()
 
     def collect_metrics(self) -> dict[str, float]:
         limits = self._limits

@@ -202,10 +202,13 @@ def _build_http_server(
     parts: list[Callable[[], Coroutine[Any, Any, object]]] = [stalls.run]
     if config.role is NodeRole.REPLICA:
         add_dashboard_routes(server, context.node_urls)
+    describe_overload = server.describe_overload
     if config.role is not NodeRole.REFEREE:
         pool = GatewayPool(node, context, config, server, certificate, metrics.build_page)
         add_gateway_metrics = pool.add_metrics
+        describe_overload = pool.describe_overload
         parts.append(pool.run)
+    parts.append(lambda: report_full_link(describe_overload, context.problems))
     return server, parts
 
 
@@ -272,7 +275,6 @@ async def _serve_node(
         await serving.run_until_signal(
             node.run(),
             context.nodes.run(config.node_name, transport, node.is_ready),
-            report_full_link(link, context.problems),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),

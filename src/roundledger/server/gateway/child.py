@@ -29,6 +29,7 @@ class GatewayChild:
     def __init__(self) -> None:
         # From the latest load report. Empty before the first.
         self.metrics: dict[str, float] = {}
+        self.overload: str | None = None
         # As reported, plus those passed to it since.
         self.connection_count = 0
         self._silent_count = 0

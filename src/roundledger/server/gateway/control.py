@@ -41,6 +41,8 @@ class GatewaySetup(Message, frozen=True):
 class LoadReport(Message, frozen=True):
     # By Prometheus name.
     metrics: dict[str, float]
+    # From `LinkScheduler.describe_overload`.
+    overload: str | None = None
 
 
 class LoadShare(Message, frozen=True):

@@ -147,6 +147,11 @@ class GatewayPool:
             "roundledger_gateway_restarts_total": self._restart_count,
         }
 
+    def describe_overload(self) -> str | None:
+        """Each process paces its own downloads, and so may be the one that finds the link full."""
+        messages = (child.overload for child in self._children.values())
+        return self._server.describe_overload() or next(filter(None, messages), None)
+
     def _count_needed_gateways(self) -> int:
         if self._fixed_count is not None:
             return self._fixed_count
@@ -230,6 +235,7 @@ class GatewayPool:
             logger.info("%s serves clients", name)
             self._context.problems.clear_problem("gateway_failing", subject=name)
         child.record_load(report.metrics)
+        child.overload = report.overload
         counts = [c.connection_count for c in self._children.values() if c.takes_connections()]
         mean_count = sum(counts) // max(1, len(counts))
         max_count = MAX_LOAD_FACTOR * mean_count + LOAD_MARGIN_CONNECTIONS

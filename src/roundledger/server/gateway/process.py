@@ -86,8 +86,8 @@ async def _report_load(
             "roundledger_gateway_longest_stall_seconds": stalls.get_longest_seconds(),
         }
         with suppress(RequestError):
-            share = await gateway.call_node(control.REPORT_LOAD, control.LoadReport(metrics))
-            apply_share(share)
+            report = control.LoadReport(metrics, server.describe_overload())
+            apply_share(await gateway.call_node(control.REPORT_LOAD, report))
         await asyncio.sleep(control.LOAD_INTERVAL_MS / 1000)
 
 

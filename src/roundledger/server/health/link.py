@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 
-from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.server.problems import ProblemRegistry
 
 CHECK_INTERVAL_SECONDS = 1
@@ -11,11 +11,13 @@ CHECK_INTERVAL_SECONDS = 1
 CHECK_COUNT = 3
 
 
-async def report_full_link(link: LinkScheduler, problems: ProblemRegistry) -> None:
+async def report_full_link(
+    describe_overload: Callable[[], str | None], problems: ProblemRegistry
+) -> None:
     messages: deque[str | None] = deque([None] * CHECK_COUNT, maxlen=CHECK_COUNT)
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        messages.append(message := link.describe_overload())
+        messages.append(message := describe_overload())
         if message and all(messages):
             problems.report_problem("link_full", message)
         elif not any(messages):
