@@ -26,11 +26,9 @@ $(COMPILED): requirements.lock $(shell find $(KERNEL_PACKAGES) -name '*.py') | $
 demo: install
 	$(BIN)/roundledger demo
 
-# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the sources again.
 # xdist's own count ignores the affinity mask. One more worker uses the time that others wait.
 # Without work stealing, one worker runs the simulator's tests alone at the end.
 test: install
-	$(BIN)/python -m compileall -q src
 	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') \
 		--dist worksteal --ignore tests/integration
 

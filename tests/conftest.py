@@ -1,5 +1,6 @@
 """Hypothesis draws fixed examples. `--hypothesis-profile explore` draws new ones on each run."""
 
+import compileall
 import gc
 import importlib
 import pkgutil
@@ -38,8 +39,10 @@ def import_all_modules():
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_sessionstart(session):
-    """Fill Numba's cache once, or every worker and every server that a test starts would."""
+    """Fill the caches once, or every worker and every server that a test starts would compile."""
     if not (hasattr(session.config, "workerinput") or session.config.option.collectonly):
+        # Under PYTHONDONTWRITEBYTECODE, no import saves its bytecode.
+        compileall.compile_dir(roundledger.__path__[0], quiet=1)
         load_ledger_kernels()
 
 
