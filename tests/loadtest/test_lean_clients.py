@@ -14,16 +14,21 @@ from roundledger.harness.loadtest.history import iterate_calls
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.groups import GroupPlan, PlaceStripes
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2, Rederivation
+from roundledger.server.node_table import write_node_set
 from roundledger.training.registry import build_recipe, load_program
 from tests.client.scenarios import (
+    ROUND_MS,
     assert_final_lineage,
     build_decoder_recipe,
     create_cluster,
     wait_for_completion,
 )
+from tests.replica.test_due_rechecks import submit_order
 from tests.simulation.loop import SimulatedLoop
 from tests.support.commands import run_json
+from tests.support.nodes import build_addition
 from tests.support.runs import TEST_TEXT
 
 HOST_COUNT, ROUND_COUNT = 4, 4
@@ -43,12 +48,12 @@ last_round = 3
 """
 
 
-def create_audited_cluster(**policy_fields):
+def create_audited_cluster(last_round=ROUND_COUNT, **policy_fields):
     return create_cluster(
         recipe=build_recipe("synthetic", {"parameter_count": 8200}, TEST_TEXT, stripe_count=2),
         policy_type=PolicyV2,
         start_host_count=HOST_COUNT + 1,
-        last_round=ROUND_COUNT,
+        last_round=last_round,
         audit=AuditPolicy(sample_ppm=MILLION),
         **policy_fields,
     )
@@ -67,7 +72,8 @@ def start_lean_participants(cluster):
 
 
 def test_lean_clients_lose_no_round_to_a_failed_machine_or_a_rollback():
-    cluster = create_audited_cluster(rederivation=Rederivation.FULL)
+    # The window outlasts the failover, so round 1 is not final before the second header arrives.
+    cluster = create_audited_cluster(rederivation=Rederivation.FULL, window_ms=4 * ROUND_MS)
 
     async def run_scenario():
         cluster.start_nodes()
@@ -83,6 +89,30 @@ def test_lean_clients_lose_no_round_to_a_failed_machine_or_a_rollback():
 
     cluster.loop.run(run_scenario())
     assert_final_lineage(cluster, [range(HOST_COUNT)] * ROUND_COUNT)
+
+
+def test_lean_clients_follow_stripes_whose_groups_are_replaced():
+    cluster, names = create_audited_cluster(last_round=12), [f"aggregator-{i}" for i in (3, 4, 5)]
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_lean_participants(cluster)
+        cluster.start_participant(HOST_COUNT)
+        await cluster.wait_for_state(lambda state: state.head_round)
+        for number, name in enumerate(names, 1):
+            cluster.add_machine(name)
+            await submit_order(cluster, number, build_addition(name))
+            state = await cluster.wait_for_state(lambda state, n=number: len(state.orders) == n)
+            write_node_set(cluster.node_disks[name], cluster.run, state.nodes)
+            cluster.start_node(name)
+        await submit_order(cluster, 4, PlaceStripes(GroupPlan(stripe_groups=((3, 4, 5),) * 2)))
+        await cluster.wait_for_state(lambda state: any(group.move for group in state.groups))
+        state = await cluster.wait_for_state(lambda state: not any(i.move for i in state.groups))
+        assert state.head_round < 10
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    assert_final_lineage(cluster, [range(HOST_COUNT + 1)] * 12)
 
 
 def test_a_lean_auditor_leaves_a_fake_to_a_real_client():

@@ -4,9 +4,10 @@ import asyncio
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from random import Random
+from typing import Protocol
 from weakref import WeakSet
 
 from roundledger.client.calls.node_urls import NodeFollower
@@ -27,6 +28,7 @@ from roundledger.harness.fleet_messages import (
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import scale_garbage_collector, tune_garbage_collector
+from roundledger.network.tls import ServerTrust
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -38,6 +40,10 @@ from roundledger.training.registry import load_program
 
 REPORT_DELAY_SECONDS = 0.01
 CONNECTIONS_PER_PARTICIPANT = 2
+
+
+class UrlUser(Protocol):
+    def replace_node_urls(self, node_urls: Mapping[str, str]) -> None: ...
 
 
 class FleetWorker:
@@ -63,7 +69,7 @@ class FleetWorker:
         self._events: list[FleetEvent] = []
         self._completed_count = 0
         self._node_urls = dict(setup.node_urls)
-        self._transports: WeakSet[HttpTransport] = WeakSet()
+        self._transports: WeakSet[UrlUser] = WeakSet()
         # One follows the run's nodes for all participants.
         self._follower: NodeFollower | None = None
 
@@ -105,9 +111,7 @@ class FleetWorker:
             upload_bytes_per_second=spec.upload_bytes_per_second,
             download_bytes_per_second=spec.download_bytes_per_second,
         )
-        self._transports.add(transport)
-        if self._follower is None:
-            self._start_follower(HttpTransport(self._node_urls, spec.invitation.trust))
+        self._follow_urls(transport, spec.invitation.trust)
         participant = self.create_participant(spec, transport)
 
         async def run_participant() -> None:
@@ -123,6 +127,11 @@ class FleetWorker:
     ) -> ScriptedParticipant:
         on_event = partial(self._record_event, spec.participant_index)
         return ScriptedParticipant(spec, self._resources, self._pool, transport, Random(), on_event)
+
+    def _follow_urls(self, user: UrlUser, trust: ServerTrust) -> None:
+        self._transports.add(user)
+        if self._follower is None:
+            self._start_follower(HttpTransport(self._node_urls, trust))
 
     def _start_follower(self, transport: HttpTransport) -> None:
         def replace_urls(node_urls: dict[str, str]) -> None:

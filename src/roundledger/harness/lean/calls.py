@@ -1,7 +1,7 @@
 """Calls with failover and without hedging."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
 from roundledger.concurrency import get_monotonic_ms
@@ -43,10 +43,15 @@ class NodeCaller:
         affinity: int,
         endpoint: Endpoint[RequestT, ReplyT],
         request: RequestT,
+        refresh_names: Callable[[UnavailableError], Awaitable[None]] | None = None,
     ) -> ReplyT:
-        """Retry without limit. Raise a final error, or `NotFoundError` once all nodes have."""
+        """Retry without limit. Raise a final error, or `NotFoundError` once all nodes have.
+
+        `refresh_names` is called after a failure, and may change `node_names` in place.
+        """
         timeout_ms = self._timeout_ms + getattr(request, "wait_ms", 0)
         backoff_ms, untried, not_found_count = MIN_BACKOFF_MS, list(node_names), 0
+        tried: set[str] = set()
         while True:
             name = self._select_node(untried, affinity)
             try:
@@ -55,6 +60,8 @@ class NodeCaller:
                 self._on_retry(error)
                 duration_ms = SUSPICION_MS * self._random.uniform(1, 2)
                 self._suspect_until_ms[name] = get_monotonic_ms() + duration_ms
+                if refresh_names:
+                    await refresh_names(error)
             except NotFoundError:
                 if (not_found_count := not_found_count + 1) >= len(node_names):
                     raise
@@ -63,8 +70,9 @@ class NodeCaller:
                 if position := getattr(reply, "position", None):
                     self.log_index = max(self.log_index, position.log_index)
                 return reply
-            untried.remove(name)
-            if not untried:
+            tried.add(name)
+            if not (untried := [item for item in node_names if item not in tried]):
+                tried.clear()
                 await asyncio.sleep(backoff_ms * self._random.uniform(0.5, 1.5) / 1000)
                 backoff_ms, untried = min(2 * backoff_ms, MAX_BACKOFF_MS), list(node_names)
 

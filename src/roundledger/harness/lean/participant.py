@@ -1,15 +1,17 @@
 """One lean host or auditor."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
 from typing import Protocol
 
+from roundledger.client.calls.groups import MIN_REFRESH_INTERVAL_MS
 from roundledger.client.duties.context import RunResources
 from roundledger.client.duties.host import build_header
 from roundledger.client.duties.participant import Departure
-from roundledger.client.events import Enrolled, RequestFailed, WeightsLoaded
+from roundledger.client.events import Enrolled, RequestFailed, ServersChanged, WeightsLoaded
 from roundledger.client.execution.compute import ComputeJob, Purpose
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
 from roundledger.harness.lean.calls import NodeCaller
@@ -17,15 +19,23 @@ from roundledger.harness.lean.device import Device, Job
 from roundledger.harness.scripted import HarnessEvent, ParticipantEnded, ParticipantSpec
 from roundledger.protocol.api import participation as api
 from roundledger.protocol.api import stripes
-from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.common import MAX_WAIT_MS, Read
+from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest, get_claimed_result
 from roundledger.protocol.contributions import Slot, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.groups import format_aggregator_names
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.replies import Assignment, NotFoundError, RequestError
+from roundledger.protocol.replies import (
+    Assignment,
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+    WrongNodeError,
+)
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import SigningKey
 from roundledger.training.execution import Execution, execute_contribution
@@ -84,7 +94,10 @@ class LeanParticipant:
         self._pace = pace
         self._round_ms = self._manifest.policy.round_ms
         self._caller = NodeCaller(transport, self._round_ms, random, self._report_failure)
-        self._replica_names = self._manifest.list_replica_names()
+        self._replica_names = resources.replica_names
+        self._groups = list(map(format_aggregator_names, self._manifest.stripe_groups))
+        self._groups_read_ms = -math.inf
+        self._node_order_number = 0
         self._scope = TaskScope()
         self._device = Device(lambda jobs: self._scope.create_task(self._answer_jobs(jobs)))
         # By slot or contribution id, in order of urgency.
@@ -116,6 +129,25 @@ class LeanParticipant:
         affinity = self._index // len(self._replica_names)
         return await self._caller.call(self._replica_names, affinity, endpoint, request)
 
+    async def _call_group(
+        self,
+        stripe_index: int,
+        affinity: int,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+    ) -> ReplyT:
+        names = self._groups[stripe_index]
+        return await self._caller.call(names, affinity, endpoint, request, self._refresh_groups)
+
+    async def _refresh_groups(self, error: UnavailableError) -> None:
+        """Copies of stripes move only in a run whose nodes or groups the owner has changed."""
+        is_due = get_monotonic_ms() >= self._groups_read_ms + MIN_REFRESH_INTERVAL_MS
+        if isinstance(error, WrongNodeError) or (self._node_order_number and is_due):
+            self._groups_read_ms = get_monotonic_ms()
+            reply = await self._call_replica(GET_RUN, Read(min_log_index=self._caller.log_index))
+            for names, indexes in zip(self._groups, reply.stripe_groups, strict=False):
+                names[:] = format_aggregator_names(indexes)
+
     async def _enroll_key(self) -> None:
         invitation = self._spec.invitation
         invite_key = SigningKey(invitation.invite_key_seed)
@@ -137,6 +169,9 @@ class LeanParticipant:
                 raise _RealClientNeededError
             if duties.is_convicted or duties.is_run_complete:
                 return Departure.CONVICTED if duties.is_convicted else Departure.RUN_COMPLETE
+            if duties.node_order_number != self._node_order_number:
+                self._node_order_number = duties.node_order_number
+                self._on_event(ServersChanged())
             self._caller.busy_node_name = duties.busy_replica_name
             self._assignment = assignment = duties.assignment
             remaining_ms = (assignment and assignment.remaining_ms) or 0
@@ -184,9 +219,8 @@ class LeanParticipant:
         self._held_digest = assignment.base_digest
         for index, digest in enumerate(() if has_deltas else assignment.stripe_deltas):
             request = stripes.ObjectRead(index, RoundNumber(assignment.round_number - 1), digest)
-            names = self._manifest.list_group_names(index)
             with suppress(NotFoundError):  # A rollback has abandoned it.
-                await self._caller.call(names, self._index, stripes.GET_DELTA, request)
+                await self._call_group(index, self._index, stripes.GET_DELTA, request)
         slot = Slot(assignment.round_number, assignment.base_digest, self._index)
         self._on_event(WeightsLoaded(slot))
 
@@ -246,11 +280,8 @@ class LeanParticipant:
                         self._caller.log_index,
                         self._choose_acceptance_wait_ms() if offset == len(payloads) - 1 else 0,
                     )
-                    names, affinity = (
-                        self._manifest.list_group_names(index),
-                        self._index + attempt_count,
-                    )
-                    reply = await self._caller.call(names, affinity, stripes.UPLOAD_STRIPE, request)
+                    affinity = self._index + attempt_count
+                    reply = await self._call_group(index, affinity, stripes.UPLOAD_STRIPE, request)
                     if reply.status is not stripes.ContributionStatus.STORED:
                         return
                 attempt_count += 1

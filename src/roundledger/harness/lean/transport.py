@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from http import HTTPStatus
 from typing import cast
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 import httptools
 
@@ -81,15 +81,18 @@ class ConnectionPool:
     """Each request in flight has a connection of its own, so a waiting poll occupies one."""
 
     def __init__(self, node_urls: Mapping[str, str], trust: ServerTrust) -> None:
-        self._urls = {name: urlsplit(url) for name, url in node_urls.items()}
-        self._head_formats = {
-            name: f"%b {url.path}%b HTTP/1.1\r\nHost: {url.netloc}\r\n".encode()
-            + b"%bContent-Length: %d\r\n\r\n"
-            for name, url in self._urls.items()
-        }
+        self._urls: dict[str, SplitResult] = {}
+        self._head_formats: dict[str, bytes] = {}
+        self.replace_node_urls(node_urls)
         self._trust = trust
         self._loopback_sources = itertools.cycle(_LOOPBACK_SOURCES)
         self._idle_connections: defaultdict[str, list[_Connection]] = defaultdict(list)
+
+    def replace_node_urls(self, node_urls: Mapping[str, str]) -> None:
+        for name, text in node_urls.items():
+            url = self._urls[name] = urlsplit(text)
+            head = f"%b {url.path}%b HTTP/1.1\r\nHost: {url.netloc}\r\n"
+            self._head_formats[name] = head.encode() + b"%bContent-Length: %d\r\n\r\n"
 
     def close(self) -> None:
         for connections in self._idle_connections.values():
@@ -115,7 +118,8 @@ class ConnectionPool:
         return reply
 
     async def _connect(self, node_name: str, timeout_ms: int) -> _Connection:
-        url = self._urls[node_name]
+        if (url := self._urls.get(node_name)) is None:
+            raise ConnectionError("its URL is not known yet")
         context = get_client_context(self._trust) if url.scheme == "https" else None
         is_local = sys.platform == "linux" and url.hostname == "127.0.0.1"
         async with asyncio.timeout(timeout_ms / 1000):

@@ -44,7 +44,8 @@ class LeanFleetWorker(FleetWorker):
             return
         index, run_id = spec.participant_index, self._resources.run.run_id
         if self._connections is None:
-            self._connections = ConnectionPool(self._setup.node_urls, spec.invitation.trust)
+            self._connections = ConnectionPool(self._node_urls, spec.invitation.trust)
+            self._follow_urls(self._connections, spec.invitation.trust)
         credential = format_credential(run_id, index, spec.derive_signing_key())
         participant = self.create_lean_participant(
             spec, LeanTransport(self._connections, credential)

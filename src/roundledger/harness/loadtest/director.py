@@ -59,10 +59,10 @@ def check_targets(scenario: Scenario, node_names: Sequence[str]) -> None:
 
 def _check_machine_changes(scenario: Scenario, replica_count: int, names: Sequence[str]) -> None:
     has_links = any(fault.kind in LINK_KINDS for fault in scenario.faults)
-    if has_links or scenario.list_machine_rates() or scenario.lean_rate or not names:
+    if has_links or scenario.list_machine_rates() or not names:
         raise ConfigurationError(
-            "a scenario that changes machines takes no fault on links, server_bytes_per_second, "
-            "lean_rate or --attach"
+            "a scenario that changes machines takes no fault on links, server_bytes_per_second "
+            "or --attach"
         )
     if len(NodeRole.AGGREGATOR.select_names(names)) != replica_count:
         raise ConfigurationError(
