@@ -40,7 +40,7 @@ def list_fields(struct, *omitted_names):
 
 def describe_round(round_, list_withdrawn, extra_fields):
     groups = round_.contributions, round_.abandoned, round_.struck
-    audit_names = "rows", "allocation", "removal_counts", "deck", "header_counts", "withdrawn"
+    audit_names = "rows", "allocation", "removal_counts", "header_counts", "withdrawn"
     set_names = "unselected_hosts", "undrawn_hosts", "required_ids", "backlog_ids"
     return {
         **list_fields(
@@ -70,7 +70,7 @@ def describe_common(state):
     return {
         **list_fields(state, "audits", "rounds", "participants", "manifest"),
         **list_fields(audits, "table", "pool", *set_names),
-        **list_fields(audits.pool, "dealt_counts", "target_shares", "balances"),
+        **list_fields(audits.pool, "allocated_counts", "target_shares", "balances"),
         "participants": [(key, get_enrollment(item)) for key, item in state.participants.items()],
         "pending": [
             (get_audit(audit), [(key, get_assignment(i)) for key, i in audit.assignments.items()])
@@ -119,7 +119,7 @@ def describe_frozen_state(state):
             return withdrawn.auditor_indexes if withdrawn else ()
 
         sets = {
-            "allocation": msgpack.encode(audits.deck),
+            "allocation": msgpack.encode(audits.allocation),
             "hosts": [list(audits.unselected_hosts), list(audits.undrawn_hosts)],
             "ids": [set(audits.required_ids), set(audits.backlog_ids)],
         }
@@ -130,5 +130,5 @@ def describe_frozen_state(state):
     return describe_common(state) | {
         "rounds": list(map(describe_frozen_round, state.rounds.values())),
         "ordered_ids": [list(state.audits.undrawn_repeats), list(state.audits.unassigned_ids)],
-        "allocated": [pool.dealt_counts, pool.target_shares, balances],
+        "allocated": [pool.allocated_counts, pool.target_shares, balances],
     }

@@ -17,7 +17,7 @@ from roundledger.protocol.entries import Entry, RecordPasses, Tick
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.signatures import Signed
 from tests.ledger.script import SIGNATURE
-from tests.oracle.frozen.audits.dealer import build_draw
+from tests.oracle.frozen.audits.draw_generator import build_draw
 from tests.oracle.frozen.audits.pool import hash_draw_inputs
 from tests.oracle.frozen.state import create_state
 from tests.oracle.frozen.transition import apply_entry

@@ -125,7 +125,7 @@ class SecretDraws(Draws):
                 timeline.states[-1].final.round_number < draw.round_number <= self._revealed_round
             )
             if is_public and draw.kind is DrawKind.ALLOCATED:
-                message = f"{log_index=} deals a card from a deck that is already public"
+                message = f"{log_index=} allocates from a permutation that is already public"
                 self._log.add_violation(Check.BEACON_DRAWS, message)
             if accepted := timeline.find_contribution(draw.contribution_id):
                 accepted.draws += tuple((index, draw.kind) for index in draw.auditor_indexes)

@@ -5,7 +5,7 @@ lifecycle            the phases of a contribution's audit
 passes, standing     what a pass changes, and when it stands
 coverage             the audits that a sampled run adds to its sample
 pool, eligibility    whom a draw covers, and with what weight
-dealer               the draws, given the rounds' secrets
+draw_generator       the draws, given the rounds' secrets
 draws, draw_check    applying their logged results, and checking them once a secret is public
 rechecks             final contributions that lost their passes
 duties               what auditors and referees should do next

@@ -14,7 +14,7 @@ from roundledger.protocol.draws import (
 from roundledger.protocol.identifiers import ParticipantIndex
 from tests.oracle.frozen.audits import pool as auditor_pool
 from tests.oracle.frozen.audits.coverage import draw_blocks, is_predictable
-from tests.oracle.frozen.audits.dealer import compute_input_checksum
+from tests.oracle.frozen.audits.draw_generator import compute_input_checksum
 from tests.oracle.frozen.audits.eligibility import is_candidate, may_audit
 from tests.oracle.frozen.audits.lifecycle import (
     PHASE_RULES,
@@ -120,7 +120,7 @@ def _apply_draw(state: LedgerState, draw: Draw) -> None:
         return
     if not audits.has_audit(key):
         audits.add_audit(Audit(key, contribution.signed_header, AuditReason.BEST_EFFORT))
-    audit, dealt_counts = audits.get_audit(key), audits.pool.dealt_counts
+    audit, allocated_counts = audits.get_audit(key), audits.pool.allocated_counts
     forces_repeat = draw.kind is DrawKind.REPLACEMENT or auditor_pool.is_pool_short(audits.pool)
     for index in indexes:
         audit.assignments[index] = AuditAssignment(draw.kind, state.time_ms, forces_repeat)
@@ -130,7 +130,7 @@ def _apply_draw(state: LedgerState, draw: Draw) -> None:
         audit.replacement_count = 0
         del audits.unassigned_ids[key]
         for index in indexes if audit.is_required and draw.kind is not DrawKind.BALANCED else ():
-            dealt_counts[index] = dealt_counts.get(index, 0) + 1
+            allocated_counts[index] = allocated_counts.get(index, 0) + 1
 
 
 def apply_draws(state: LedgerState, command: DrawAudits) -> None:

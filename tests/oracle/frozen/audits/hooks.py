@@ -58,13 +58,13 @@ def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundA
         return RoundAudits(state.audits.policy)
     pool.count_online_round(state)
     if older := state.rounds.get(RoundNumber(round_number - 2)):
-        older.audits.deck = None
+        older.audits.allocation = None
     previous = state.rounds.get(RoundNumber(round_number - 1))
-    deck = pool.build_deck(state, previous.audits.deck if previous else None)
+    allocation = pool.build_allocation(state, previous.audits.allocation if previous else None)
     policy = state.audits.policy
     if policy.sample_ppm == MILLION and policy.best_effort and policy.repeat_ppm:
         policy = replace(policy, repeat_ppm=max(policy.repeat_ppm, state.audits.pool.repeat_ppm))
-    return RoundAudits(policy, deck=deck)
+    return RoundAudits(policy, allocation=allocation)
 
 
 def record_acceptance(state: LedgerState, round_: Round, contribution: Contribution) -> None:

@@ -1,4 +1,4 @@
-"""The auditors that draws cover, their capped shares, and each round's deck.
+"""The auditors that draws cover, their capped shares, and each round's allocation.
 
 See journal/audits-at-acceptance.md for the attack that each rule prevents.
 """
@@ -13,7 +13,7 @@ from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from tests.oracle.frozen.audits.state import AuditorPool, Deck
+from tests.oracle.frozen.audits.state import Allocation, AuditorPool
 from tests.oracle.frozen.state import LedgerState, Round
 
 TOTAL_SHARE = 2**32
@@ -25,8 +25,8 @@ PEAK_ROUND_COUNT = 40
 MIN_READY_DIVISOR = 8
 # A visitor of under ten rounds stays below this, although its departure is noticed late.
 ESTABLISHED_ROUND_COUNT = 12
-# Cards that no host is dealt keep late hosts from inferring theirs from the earlier draws.
-MIN_UNDEALT_CARD_COUNT = 600
+# Positions that no host is allocated keep late hosts from inferring theirs from the earlier draws.
+MIN_UNUSED_POSITION_COUNT = 600
 
 
 class ShareTable:
@@ -149,7 +149,7 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
     """Hash the inputs of draws that only the leader's own entries or a new version change."""
     audits, pool = state.audits, state.audits.pool
     rounds = (item for item in state.rounds.values() if item.round_number > audits.revealed_round)
-    terms = [(round_.audits.policy, round_.audits.deck) for round_ in rounds]
+    terms = [(round_.audits.policy, round_.audits.allocation) for round_ in rounds]
     undrawn = [
         (item.contribution_id, item.header.slot, item.audits.header_count)
         for round_ in state.rounds.values()
@@ -200,7 +200,7 @@ def count_online_round(state: LedgerState) -> None:
 
 
 def _list_expected_hosts(state: LedgerState) -> list[ParticipantIndex]:
-    """Hosts that have left get no card, or the deck would grow and deal less evenly."""
+    """Hosts that have left get no position, or the allocation would grow and be less even."""
     recent_rounds = list(state.rounds.values())[-2:]
     if not recent_rounds:
         return sorted(state.active_hosts)
@@ -212,39 +212,43 @@ def _list_expected_hosts(state: LedgerState) -> list[ParticipantIndex]:
     return sorted(recent_hosts & state.active_hosts)
 
 
-def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[ParticipantIndex, int]:
-    """Return each key's undealt cards beyond its share of them, with `TOTAL_SHARE` for one card."""
+def _compute_carry_over(
+    pool: AuditorPool, previous: Allocation | None
+) -> dict[ParticipantIndex, int]:
+    """Return each key's unused positions beyond its share of them, in units of 1/`TOTAL_SHARE`."""
     if previous is None:
         return {}
-    undealt_count = previous.card_count - sum(pool.dealt_counts.values())
+    unused_count = previous.position_count - sum(pool.allocated_counts.values())
     return {
         index: pool.balances[index]
-        - pool.dealt_counts.get(index, 0) * TOTAL_SHARE
-        - share * undealt_count
+        - pool.allocated_counts.get(index, 0) * TOTAL_SHARE
+        - share * unused_count
         for index, share in pool.target_shares.items()
     }
 
 
-def count_cards(host_count: int) -> int:
-    return host_count + max(host_count, MIN_UNDEALT_CARD_COUNT)
+def count_positions(host_count: int) -> int:
+    return host_count + max(host_count, MIN_UNUSED_POSITION_COUNT)
 
 
-def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
-    """Fix the weights of a new round, and refill the cards that `previous` did not deal."""
+def build_allocation(state: LedgerState, previous: Allocation | None) -> Allocation | None:
+    """Fix the weights of a new round, and refill the positions that `previous` did not use."""
     pool = state.audits.pool
     invalidate_draws(state)
     carry_over = _compute_carry_over(pool, previous)
     pool.weights |= pool.next_weights
-    pool.next_weights, pool.dealt_counts = {}, {}
+    pool.next_weights, pool.allocated_counts = {}, {}
     if not pool.ready or is_pool_short(pool):
         return None
     pool.target_shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
     host_indexes = _list_expected_hosts(state)
-    card_count = count_cards(len(host_indexes))
-    # Cards above the cap stay owed, or a capped key would on average be dealt less than the cap.
+    position_count = count_positions(len(host_indexes))
+    # Positions above the cap stay owed, or a capped key would on average get less than the cap.
     pool.balances = {
-        index: max(0, share * card_count + min(share * card_count, carry_over.get(index, 0)))
+        index: max(
+            0, share * position_count + min(share * position_count, carry_over.get(index, 0))
+        )
         for index, share in pool.target_shares.items()
     }
     shares = compute_shares(pool.balances, pool.balances, compute_cap_size(pool))
-    return Deck(host_indexes, card_count, shares, compute_cap_size(pool))
+    return Allocation(host_indexes, position_count, shares, compute_cap_size(pool))

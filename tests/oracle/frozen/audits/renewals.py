@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, ChainDerivation
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RenewBeacon
-from tests.oracle.frozen.audits.dealer import compute_beacon_value, find_owner_chain
+from tests.oracle.frozen.audits.draw_generator import compute_beacon_value, find_owner_chain
 from tests.oracle.frozen.audits.pool import invalidate_draws
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 

@@ -149,13 +149,13 @@ class WithdrawnAssignments(Struct, array_like=True, gc=False):
     auditor_indexes: dict[ParticipantIndex, None] = field(default_factory=dict)
 
 
-class Deck(Struct):
-    """The cards of one round. Their order is secret."""
+class Allocation(Struct):
+    """The positions of one round. Their order is secret."""
 
-    # In ascending order. A host's rank selects its card.
+    # In ascending order. A host's rank selects its position.
     host_indexes: list[ParticipantIndex]
-    card_count: int
-    # By auditor index: its part of the deck, out of `pool.TOTAL_SHARE`.
+    position_count: int = field(name="card_count")
+    # By auditor index: its part of the allocation, out of `pool.TOTAL_SHARE`.
     shares: dict[ParticipantIndex, int]
     # The `pool.compute_cap_size` that capped the shares.
     cap_size: int
@@ -179,8 +179,8 @@ class RoundAudits(Struct):
     # One more than the highest participant index at that reveal.
     probe_modulus: int = 1
 
-    # Version 2. Only the two newest rounds keep their decks.
-    deck: Deck | None = None
+    # Version 2. Only the two newest rounds keep their allocations.
+    allocation: Allocation | None = None
     # By host index: the number of headers that its slot has accepted.
     header_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
     # The hosts whose contributions await their sample draw.
@@ -210,10 +210,10 @@ class AuditorPool(Struct):
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # Of the latest `SetRepeatRate`.
     repeat_ppm: int = 0
-    # For the newest deck: each key's share by weight, its cards before the cap, and its draws.
+    # For the newest allocation: each key's share by weight, uncapped positions and draws.
     target_shares: dict[ParticipantIndex, int] = field(default_factory=dict)
     balances: dict[ParticipantIndex, int] = field(default_factory=dict)
-    dealt_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
+    allocated_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
 class DisprovedPass(Struct, frozen=True):

@@ -24,39 +24,42 @@ from tests.oracle.frozen.audits.pool import (
     ShareTable,
     compute_cap_size,
     compute_shares,
-    count_cards,
+    count_positions,
     is_pool_depleted,
 )
-from tests.oracle.frozen.audits.state import Deck
+from tests.oracle.frozen.audits.state import Allocation
 from tests.oracle.frozen.state import Contribution, LedgerState, Round
 
 # A weighted draw tries this many times for a candidate before it lists all candidates.
 MAX_TRIAL_COUNT = 8
-# Each barred card is a second chance for the remaining keys. A deck is therefore unused while over
-# 1 / this of it belongs to absent keys, or the fleet has outgrown its cap by as much.
-DECK_TOLERANCE_DIVISOR = 8
+# Each barred position is a second chance for the remaining keys. An allocation is therefore unused
+# while over 1 / this of it belongs to absent keys, or the fleet has outgrown its cap by as much.
+ALLOCATION_TOLERANCE_DIVISOR = 8
 _KEY_BYTES = 8
 
 
-class _ShuffledDeck:
-    def __init__(self, deck: Deck, seed: Digest) -> None:
-        if deck.card_count != count_cards(len(deck.host_indexes)):
+class _PermutedAllocation:
+    def __init__(self, allocation: Allocation, seed: Digest) -> None:
+        if allocation.position_count != count_positions(len(allocation.host_indexes)):
             raise CorruptMemoryError(
-                f"card_count={deck.card_count} does not match the deck's hosts"
+                f"position_count={allocation.position_count} does not match the allocation's hosts"
             )
-        self._deck = deck
-        self._table = ShareTable(deck.shares)
+        self._allocation = allocation
+        self._table = ShareTable(allocation.shares)
         self._offset = int.from_bytes(seed[:_KEY_BYTES])
-        data = create_hasher("shuffle").update(seed).digest(_KEY_BYTES * deck.card_count)
+        data = create_hasher("shuffle").update(seed).digest(_KEY_BYTES * allocation.position_count)
         keys = [data[start : start + _KEY_BYTES] for start in range(0, len(data), _KEY_BYTES)]
-        self._positions = sorted(range(deck.card_count), key=keys.__getitem__)
+        self._positions = sorted(range(allocation.position_count), key=keys.__getitem__)
 
-    def find_card(self, host_index: ParticipantIndex) -> ParticipantIndex | None:
-        host_indexes, card_count = self._deck.host_indexes, self._deck.card_count
+    def find_auditor(self, host_index: ParticipantIndex) -> ParticipantIndex | None:
+        host_indexes, position_count = (
+            self._allocation.host_indexes,
+            self._allocation.position_count,
+        )
         rank = bisect_left(host_indexes, host_index)
         if host_indexes[rank : rank + 1] != [host_index]:
             return None
-        point = self._offset + self._positions[rank] * self._table.total // card_count
+        point = self._offset + self._positions[rank] * self._table.total // position_count
         return self._table.find_auditor(point)
 
 
@@ -106,7 +109,7 @@ def build_draw(
     )
 
 
-class Dealer:
+class DrawGenerator:
     """`get_beacon_value` returns the value at a position of the state's current beacon chain."""
 
     def __init__(self, state: LedgerState, get_beacon_value: Callable[[int], Digest]) -> None:
@@ -116,12 +119,12 @@ class Dealer:
         self._revealed_value = b""
         self._secrets: dict[RoundNumber, Digest] = {}
         # By the round's secret, oldest first.
-        self._decks: dict[Digest, _ShuffledDeck] = {}
+        self._allocations: dict[Digest, _PermutedAllocation] = {}
         # The remaining caches are valid for this version of the pool.
         self._pool_version = -1
         self._shares: dict[ParticipantIndex, int] = {}
         self._table: ShareTable | None = None
-        self._usable_decks: dict[RoundNumber, bool] = {}
+        self._usable_allocations: dict[RoundNumber, bool] = {}
 
     def compute_number(self, purpose: str, contribution: Contribution, *keys: int) -> int:
         """Return a secret number that depends on the slot of `contribution`, not on its content."""
@@ -165,8 +168,8 @@ class Dealer:
         if is_pool_depleted(state.audits.pool):
             return None
         self._refresh_caches()
-        if (card := self._find_card(contribution)) is not None:
-            return build_draw(state, contribution, DrawKind.ALLOCATED, card)
+        if (auditor_index := self._find_auditor(contribution)) is not None:
+            return build_draw(state, contribution, DrawKind.ALLOCATED, auditor_index)
         audit = state.audits.find_audit(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
         drawn: list[ParticipantIndex] = []
@@ -189,33 +192,37 @@ class Dealer:
     def _refresh_caches(self) -> None:
         if self._pool_version != self._state.audits.pool.version:
             self._pool_version = self._state.audits.pool.version
-            self._shares, self._table, self._usable_decks = {}, None, {}
+            self._shares, self._table, self._usable_allocations = {}, None, {}
 
-    def _is_deck_usable(self, round_number: RoundNumber, deck: Deck) -> bool:
-        if round_number not in self._usable_decks:
+    def _is_allocation_usable(self, round_number: RoundNumber, allocation: Allocation) -> bool:
+        if round_number not in self._usable_allocations:
             pool = self._state.audits.pool
-            absent_share = sum(map(deck.shares.__getitem__, deck.shares.keys() - pool.ready.keys()))
-            self._usable_decks[round_number] = (
-                DECK_TOLERANCE_DIVISOR * absent_share <= TOTAL_SHARE
-                and DECK_TOLERANCE_DIVISOR * (compute_cap_size(pool) - deck.cap_size)
-                <= deck.cap_size
+            absent_share = sum(
+                map(allocation.shares.__getitem__, allocation.shares.keys() - pool.ready.keys())
             )
-        return self._usable_decks[round_number]
+            self._usable_allocations[round_number] = (
+                ALLOCATION_TOLERANCE_DIVISOR * absent_share <= TOTAL_SHARE
+                and ALLOCATION_TOLERANCE_DIVISOR * (compute_cap_size(pool) - allocation.cap_size)
+                <= allocation.cap_size
+            )
+        return self._usable_allocations[round_number]
 
-    def _find_card(self, contribution: Contribution) -> ParticipantIndex | None:
+    def _find_auditor(self, contribution: Contribution) -> ParticipantIndex | None:
         state, facts, slot = self._state, contribution.audits, contribution.signed_header.body.slot
-        deck = state.rounds[slot.round_number].audits.deck
-        if facts.attempt or facts.header_count or deck is None:
+        allocation = state.rounds[slot.round_number].audits.allocation
+        if facts.attempt or facts.header_count or allocation is None:
             return None
         is_revealed = slot.round_number <= state.audits.revealed_round
-        if is_revealed or not self._is_deck_usable(slot.round_number, deck):
+        if is_revealed or not self._is_allocation_usable(slot.round_number, allocation):
             return None
         secret = self._get_secret(slot.round_number)
-        if secret not in self._decks:
+        if secret not in self._allocations:
             seed = hash_values("deck", state.run_id, secret)
-            self._decks = dict([*self._decks.items()][-1:]) | {secret: _ShuffledDeck(deck, seed)}
-        card = self._decks[secret].find_card(slot.host_index)
-        return card if card is not None and is_candidate(state, contribution, card) else None
+            self._allocations = dict([*self._allocations.items()][-1:]) | {
+                secret: _PermutedAllocation(allocation, seed)
+            }
+        index = self._allocations[secret].find_auditor(slot.host_index)
+        return index if index is not None and is_candidate(state, contribution, index) else None
 
     def _draw_weighted(
         self, contribution: Contribution, drawn: list[ParticipantIndex]
