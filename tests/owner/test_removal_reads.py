@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from roundledger.client.calls.groups import KnownGroups
+from roundledger.client.calls.session import KnownGroups
 from roundledger.owner.takedown.planner import TakedownPlanner
 from roundledger.protocol.api.reads import RunReply
 from roundledger.protocol.api.stripes import GET_SUM, ByteRange

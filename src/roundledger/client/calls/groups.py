@@ -3,14 +3,12 @@
 A client reads the groups only when a call fails, so a run without moves costs no request.
 """
 
-from __future__ import annotations
-
 import asyncio
-import math
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
+from roundledger.client.calls.session import Session
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_RUN, RunReply
@@ -20,23 +18,9 @@ from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import RequestError, WrongNodeError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT, Transport
 
-if TYPE_CHECKING:
-    from roundledger.client.calls.session import Session
-
 REFRESH_TIMEOUT_MS = 2_000
 # Between two reads that no `wrong_node` has prompted.
 MIN_REFRESH_INTERVAL_MS = 5_000
-
-
-class KnownGroups:
-    """What one session has last read."""
-
-    def __init__(self) -> None:
-        # Empty until then.
-        self.indexes: GroupIndexes = ()
-        self.log_index = 0
-        self.refresh_start_ms = -math.inf
-        self.lock = asyncio.Lock()
 
 
 def list_group_names(session: Session, manifest: Manifest, stripe_index: int) -> list[str]:

@@ -23,10 +23,10 @@ from roundledger.client.calls.call_schedule import (
     CallTimeoutError,
     CallTiming,
 )
-from roundledger.client.calls.groups import KnownGroups
 from roundledger.client.calls.retry_policy import Reaction, RetryPolicy, get_retry_policy
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
+from roundledger.protocol.groups import GroupIndexes
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, progress_listener
 
@@ -41,6 +41,17 @@ LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
 # One replica may hold a wrong value, so what a client cannot undo rests on this many.
 WITNESS_COUNT = 2
+
+
+class KnownGroups:
+    """The members of each group, as one session has last read them."""
+
+    def __init__(self) -> None:
+        # Empty until then.
+        self.indexes: GroupIndexes = ()
+        self.log_index = 0
+        self.refresh_start_ms = -math.inf
+        self.lock = asyncio.Lock()
 
 
 class Session:
