@@ -35,7 +35,7 @@ from roundledger.network.peer_connection import (
     take_bytes,
 )
 from roundledger.network.peer_handshake import Handshake
-from roundledger.network.settings import PeerSettings
+from roundledger.network.settings import MIN_SILENCE_TIMEOUT_MS, PeerSettings
 from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 
@@ -101,7 +101,8 @@ class BulkConnection:
         """An idle connection sends no pings, so the peer closes it at its own silence timeout."""
         idle_ms = 1000 * (time.monotonic() - self._last_send_time)
         is_key_spent = self._records is not None and self._records.byte_count > MAX_BYTES_PER_KEY
-        return is_key_spent or idle_ms > self._settings.silence_timeout_ms / 2 or self._has_input()
+        is_pinged = idle_ms > MIN_SILENCE_TIMEOUT_MS / 2 and self._has_input()
+        return is_key_spent or is_pinged or idle_ms > self._settings.silence_timeout_ms / 2
 
     def abort(self) -> None:
         """Make an `exchange` on another thread fail."""

@@ -6,6 +6,8 @@ import msgspec
 
 from roundledger.protocol.encoding import MEBIBYTE, Positive
 
+MIN_SILENCE_TIMEOUT_MS = 50
+
 
 class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Limits on clients. One address can use up to half of each of the first seven."""
@@ -41,4 +43,4 @@ class PeerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The time to connect and authenticate, which takes up to four round trips.
     connect_timeout_ms: Positive = 3000
     # A connection that delivers no byte for this long is closed. Idle nodes exchange pings.
-    silence_timeout_ms: Annotated[int, msgspec.Meta(ge=50)] = 4000
+    silence_timeout_ms: Annotated[int, msgspec.Meta(ge=MIN_SILENCE_TIMEOUT_MS)] = 4000
