@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
+from contextlib import closing
 from random import Random
 from types import SimpleNamespace
 
@@ -92,6 +93,30 @@ async def test_whole_updates_finish_in_turn_at_the_rate_of_the_links(payload_cou
 
 @run_simulated
 async def test_hosts_that_first_meet_full_links_send_few_second_copies(payload_counts):
+    await deliver_updates(await start_cluster(), is_congested=False)
+    assert payload_counts.total() < 1.2 * HOST_COUNT * STRIPE_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a payload in transit is unknown to the group, so its host takes the member for slow",
+)
+@run_simulated
+async def test_hosts_that_first_meet_full_incoming_links_send_few_second_copies(
+    payload_counts, monkeypatch
+):
+    handle_upload, links = UploadHandler.handle_upload, defaultdict(asyncio.Lock)
+
+    async def receive_slowly(handler, upload):
+        reply = handle_upload(handler, upload)
+        with closing(reply):
+            if upload.payload:
+                async with links[handler._ledger]:
+                    await asyncio.sleep(3 * COPY_SECONDS)
+            return await reply
+
+    monkeypatch.setattr(UploadHandler, "handle_upload", receive_slowly)
     await deliver_updates(await start_cluster(), is_congested=False)
     assert payload_counts.total() < 1.2 * HOST_COUNT * STRIPE_COUNT
 
