@@ -6,6 +6,7 @@ import json
 import signal
 import sys
 import time
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -60,6 +61,22 @@ def test_a_failed_restart_is_tried_again(tmp_path, monkeypatch):
                 await asyncio.sleep(0.05)
 
     asyncio.run(crash_node())
+
+
+def test_a_node_is_restarted_while_the_node_orders_are_unreadable(tmp_path, monkeypatch):
+    create_small_run(tmp_path, replica_count=1)
+    read_nodes = Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+
+    async def crash_node():
+        async with LocalCluster(tmp_path) as cluster, asyncio.timeout(TIMEOUT_SECONDS):
+            monkeypatch.setattr(type(cluster.directory), "read_nodes", read_nodes)
+            pid = cluster.get_pids()["referee-0"]
+            cluster.nodes["referee-0"].process.kill()
+            while cluster.get_pids().get("referee-0", pid) == pid:  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+
+    asyncio.run(crash_node())
+    assert read_nodes.called
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux signals the death of a parent")

@@ -1,6 +1,7 @@
 """`watch`, and witnesses in `fetch` and `verify`, on real processes."""
 
 import asyncio
+import filecmp
 import shutil
 import time
 from contextlib import ExitStack, contextmanager, suppress
@@ -158,6 +159,22 @@ def test_watch_starts_from_a_fetched_checkpoint_and_resumes(witnessed, tmp_path)
     assert "Delete that file" in run_command(*arguments).stderr
     busy = "--state-directory", witnessed.witnesses[0].directory
     assert "another process" in run_failing("watch", *witnessed.options, *busy)
+
+
+def test_witness_refuses_an_older_copy_of_its_directory(witnessed, tmp_path):
+    directory, backup = WitnessProcess(tmp_path / "witness").directory, tmp_path / "backup"
+    arguments = "watch", *witnessed.options, "--witness", "--once", "--samples", 0
+    shutil.copytree(directory, backup)
+    assert run_json(*arguments, "--state-directory", directory)["cosignatures"]
+    shutil.copytree(directory, moved := tmp_path / "moved")
+    for path in backup.rglob("*"):  # As `rsync` does, which skips the unchanged files.
+        target = directory / path.relative_to(backup)
+        if path.is_file() and not (target.exists() and filecmp.cmp(path, target, shallow=False)):
+            shutil.copy2(path, target)
+    for path in directory, backup, moved:
+        assert "is a copy" in run_failing(*arguments, "--state-directory", path)
+    for options in ["--moved"], []:
+        run_json(*arguments, "--state-directory", moved, *options)
 
 
 def test_wrong_key_ends_the_command_only_before_the_run_has_answered(witnessed, tmp_path):

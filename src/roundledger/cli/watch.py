@@ -71,6 +71,9 @@ def watch_run(
     is_witness: Annotated[
         bool, typer.Option("--witness", help="Cosign each checked final checkpoint.")
     ] = False,
+    is_moved: Annotated[
+        bool, typer.Option("--moved", help="The witness's directory is a copy, and the latest.")
+    ] = False,
     is_once: Annotated[bool, typer.Option("--once", help="Exit at the ledger's end.")] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -84,7 +87,12 @@ def watch_run(
     from roundledger.network.tls import normalize_url
     from roundledger.storage.disk import lock_directory
     from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
-    from roundledger.verify.watch.supervisor import Supervisor, SupervisorSettings, load_witness_key
+    from roundledger.verify.watch.supervisor import (
+        Supervisor,
+        SupervisorSettings,
+        check_witness_directory,
+        load_witness_key,
+    )
     from roundledger.verify.watch.watcher import Depth, WatchSettings
 
     if checkpoint and round_number is not None:
@@ -102,6 +110,8 @@ def watch_run(
         outlives_findings=bool(listen) and not is_once,
     )
     with lock_directory(state_directory):
+        if is_witness:
+            check_witness_directory(state_directory, is_moved=is_moved)
         supervisor = Supervisor(url, key, state_directory, settings)
         listener = _bind_listener(listen) if listen else None
         _print_log_records()

@@ -27,6 +27,7 @@ from roundledger.protocol.witnessing import WitnessKey
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.stamps import Stamp
 from roundledger.training.registry import load_program
 from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_ledger_notice
@@ -36,7 +37,7 @@ from roundledger.verify.watch.feed import ProvedForkError
 from roundledger.verify.watch.following import follow_ledger
 from roundledger.verify.watch.sampler import Sampler
 from roundledger.verify.watch.tensor_check import WrongResultError
-from roundledger.verify.watch.watcher import Watcher, WatchSettings
+from roundledger.verify.watch.watcher import STAMP_NAME, Watcher, WatchSettings
 
 KEY_NAME = "witness.key"
 LOCATION_NAME = "location.bin"
@@ -78,11 +79,25 @@ def load_witness_key(directory: Path, name: str | None = None) -> WitnessKey:
         if name is None:
             raise ConfigurationError(f"{path} does not exist; run `roundledger witness-key` first")
         WitnessKey(name, seed := secrets.token_bytes(KEY_SEED_BYTES))
+        Stamp(FileDisk(directory), STAMP_NAME).renew()
         write_record_file(path, "witness-key", _KeyFile(name, seed), is_secret=True)
     stored = read_record_file(path, "witness-key", _KeyFile, is_secret=True)
     if name not in (None, stored.name):
         raise ConfigurationError(f"{path} is the key of witness {stored.name}, not {name}")
     return WitnessKey(stored.name, stored.seed)
+
+
+def check_witness_directory(directory: Path, *, is_moved: bool) -> None:
+    """Refuse a copy, which may lack cosignatures, unless the user declares it the latest."""
+    stamp = Stamp(FileDisk(directory), STAMP_NAME)
+    if is_moved:
+        stamp.renew()
+    elif not stamp.is_original():
+        raise ConfigurationError(
+            f"{directory} is a copy, which may lack checkpoints that its key has cosigned. If you "
+            "copied all of it after the witness had stopped for good, pass --moved once. Otherwise "
+            "create a new key in a new directory"
+        )
 
 
 @dataclass(frozen=True)

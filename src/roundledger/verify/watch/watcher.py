@@ -28,6 +28,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import UnavailableError
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.storage.stamps import Stamp
 from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_ledger_notice, fetch_verified_certificate
 from roundledger.verify.evidence.forks import Anchor
@@ -37,6 +38,7 @@ from roundledger.verify.watch.ledger_check import FinalizedRound, LedgerCheck
 from roundledger.verify.watch.sampler import Sampler
 from roundledger.verify.watch.tensor_check import TensorCheck, WrongResultError
 
+STAMP_NAME = "stamps/witness"
 MAX_POLL_INTERVAL_MS = 5_000
 POLLS_PER_ROUND = 4
 # Other tasks, such as the witness's server, run between this many entries.
@@ -266,6 +268,7 @@ class Watcher:
         data = msgspec.msgpack.encode(progress)
         await asyncio.to_thread(write_snapshot, self._disk, self._file_name, data)
         if self._cosigned and not self._targets:
+            await asyncio.to_thread(Stamp(self._disk, STAMP_NAME).renew)
             await asyncio.to_thread(self._log.append_records, self._cosigned)
             self._counts["cosignatures"] += len(self._cosigned)
             self._cosigned = []
