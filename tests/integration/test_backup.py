@@ -20,7 +20,8 @@ HELD_CODE = "ledger_restored"
 
 def test_restored_run_continues_with_its_volunteer(tmp_path, pytestconfig):
     page = (pytestconfig.rootpath / "docs/guides/operations.md").read_text()
-    backup, restore = re.findall(r"^ +(.* tar --.*)$", page, re.MULTILINE)
+    section = page.partition("## Moving a stopped run")[2]
+    backup, restore = re.findall(r"^ +(.* tar --.*)$", section, re.MULTILINE)
     path, restored_path = tmp_path / "my-run", tmp_path / "moved/my-run"
     owner = create_small_run(path, first_port=find_free_ports())
     options = ("--url", owner.directory.read_urls().urls["replica-0"])

@@ -68,7 +68,7 @@ SUBSTITUTIONS = {
     r"--machine ([a-f])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
     r"http://127\.0\.0\.1:7400": "URL",
     r"RUN_DIRECTORY": "DIR",
-    r"data add my-run --data \S+": "data add DIR --data docs/reference/added-data.md",
+    r"data add my-run --data \S+": "data add DIR --data docs/guides/owner.md",
     r"SCENARIO\.toml": "scenarios/rehearsal.toml",
 }
 # Commands that run until they are stopped, and the output which shows that they work.
@@ -145,11 +145,15 @@ def working_directory(tmp_path, monkeypatch):
         monkeypatch.setenv(name, str(tmp_path))
 
 
-@pytest.mark.usefixtures("working_directory")
 @pytest.mark.parametrize("page", list(filter(list_commands, PAGES)), ids=lambda page: page.name)
-def test_commands(page, fill_placeholders):
+def test_commands(page, request):
+    commands = list(filter(None, map(adapt_command, list_commands(page))))
+    # Each worker trains its own example run, which takes longer than most pages.
+    needs_run = re.search(r"\b(INVITE|LINK|DIR|KEY|URL)\b", " ".join(commands))
+    fill_placeholders = request.getfixturevalue("fill_placeholders") if needs_run else str
+    request.getfixturevalue("working_directory")
     with ExitStack() as background:
-        for command in filter(None, map(adapt_command, list_commands(page))):
+        for command in commands:
             assert not re.search(r"://|example\.org", command), f"{command} names another server"
             phrases = [
                 text for pattern, text in READY_PHRASES.items() if re.match(pattern, command)
@@ -185,11 +189,12 @@ def test_recovery_commands(tmp_path):
 
 
 @pytest.mark.usefixtures("working_directory")
-@pytest.mark.parametrize("page_name", ["guides/operations.md", "reference/storage.md"])
-def test_server_commands(tmp_path, page_name):
+@pytest.mark.parametrize("role", ["replica", "aggregator"])
+def test_server_commands(tmp_path, role):
     """The page adds a fourth node of one role, and removes the first."""
-    commands = filter(re.compile(SERVERS_PATTERN).search, list_commands(ROOT / "docs" / page_name))
-    addition, *others = (apply_substitutions(item).replace("DIR", "run") for item in commands)
+    page = (ROOT / "docs/guides/operations.md").read_text()
+    block = re.search(rf"^roundledger servers add run {role} [^`]*", page, re.MULTILINE)[0]
+    addition, *others = (apply_substitutions(line.split("#")[0]) for line in block.splitlines())
     create_small_run(path := tmp_path / "run", first_port=find_free_ports())
     with ExitStack() as stack:
 

@@ -4,8 +4,14 @@ import json
 import re
 import shutil
 import subprocess
+import tarfile
 
 import pytest
+
+from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.settings import ClusterSettings, RunSettings, TrainingSettings
+from tests.support.documentation import ROOT, list_commands
+from tests.support.runs import TEST_TEXT
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool of Prometheus")
@@ -39,3 +45,19 @@ def test_installed_files_are_synced_before_the_nodes_start(pytestconfig):
     assert len(installations) == 3
     for block in installations:
         assert block.partition("systemctl start")[0].endswith("\nsync\n")
+
+
+def test_each_machine_gets_its_nodes_if_it_has_several_aggregators(tmp_path):
+    machines = ("a.example.org", "aa.example.org", "b.example.org")
+    settings = RunSettings(
+        training=TrainingSettings(stripe_count=2),
+        cluster=ClusterSettings(machines, aggregator_count=6, beacon_length=1024),
+    )
+    urls = create_run(tmp_path / "run", settings, text=TEST_TEXT).directory.read_urls().urls
+    commands = list_commands(ROOT / "docs/guides/operations.md")
+    (command,) = (item for item in commands if "tar --create" in item)
+    subprocess.run(["bash", "-e", "-c", command], cwd=tmp_path, check=True)
+    for machine in machines:
+        with tarfile.open(tmp_path / f"run/machine-{machine}.tar") as archive:
+            names = {name.partition("/")[0] for name in archive.getnames()}
+        assert names == {name for name, url in urls.items() if f"//{machine}:" in url}

@@ -1,4 +1,4 @@
-"""Sign-up links and inherited invites, as docs/reference/sign-up.md defines them."""
+"""Sign-up links and inherited invites, as docs/reference/enrollment.md defines them."""
 
 from collections import defaultdict
 from collections.abc import Iterator

@@ -1,6 +1,6 @@
 """The files of an export. Every read verifies what it returns and names the file on failure.
 
-docs/guides/checkpoints.md describes the layout.
+docs/reference/verification.md describes the layout.
 """
 
 from collections.abc import Iterator, Sequence
