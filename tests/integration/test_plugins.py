@@ -398,7 +398,7 @@ asyncio.run(join_run())
 def test_no_script_runs_a_plugin_under_an_unpinned_hash_seed(tmp_path, install_plugin):
     install_plugin("100")
     owner = create_toy_run(path := tmp_path / "run")
-    set_platform = "from roundledger.client import hash_seeds as module; " + (
+    set_platform = "from roundledger.client.execution import hash_seeds as module; " + (
         "module.sys = type('System', (), vars(sys) | dict(platform='win32'))"
     )
 
