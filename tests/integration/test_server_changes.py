@@ -35,6 +35,10 @@ def wait_for_next_final_round(path):
     return wait_for_status(path, lambda status: status["final_round"] > head_round)
 
 
+def get_state(status, node_name):
+    return next((node["state"] for node in status["nodes"] if node["node_name"] == node_name), None)
+
+
 def wait_until_saved(watch_directory, url):
     path, deadline = watch_directory / LOCATION_NAME, time.monotonic() + TIMEOUT_SECONDS
     while not (path.exists() and url.encode() in path.read_bytes()):
@@ -77,6 +81,7 @@ def test_run_outlasts_all_of_its_first_replicas(tmp_path):
             assert result.returncode == 1 and f"{name} does not answer" in result.stderr
             shutil.copytree(path / "nodes" / name, servers / name)
             start_node(name)
+            wait_for_status(path, lambda status, name=name: get_state(status, name) == "learner")
             assert name in run_json("servers", "promote", path, name)["voters"]
         wait_until_saved(tmp_path / "running", directory.read_urls().urls["replica-2"])
         for _ in range(2):

@@ -116,5 +116,5 @@ def _report_voters(owner: Owner, node_name: str, message: str, as_json: bool) ->
     names = owner.directory.read_nodes().voter_names
     summary = f"The voting replicas are {', '.join(names)}."
     if len(names) % 2 == 0:
-        summary += f" They tolerate no more faults than {len(names) - 1}."
+        summary += f" They tolerate no more faults than {len(names) - 1} voters would."
     print_report({"node": node_name, "voters": names}, message, summary, as_json=as_json)

@@ -10,9 +10,10 @@ from contextlib import closing
 from typing import NoReturn
 
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health
+from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health, Problem
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.health.settings import HealthSettings
 from roundledger.server.node import Node, NodeContext
 from roundledger.storage.disk import Disk, StorageError
@@ -81,12 +82,22 @@ class SelfChecks:
             context.run.run_id,
             self._node_name,
             self.is_ready(),
-            context.problems.list_problems(),
+            (*context.problems.list_problems(), *self._list_vote_problems()),
             start_id=self._start_id,
             unreachable_peers=context.observations.list_unreachable_nodes(),
             round_request_count=self.count_round_requests(),
             benchmark_us=min(samples) if len(samples) == samples.maxlen else None,
         )
+
+    def _list_vote_problems(self) -> list[Problem]:
+        name = self._node_name
+        if not name.startswith(NodeRole.REPLICA) or name in self._context.nodes.voter_names:
+            return []
+        message = (
+            f"it has no vote, and answers no client; `roundledger servers promote DIR {name}` "
+            "waits until it has caught up, and gives it one"
+        )
+        return [Problem("learner", message, 0, is_disabling=True)]
 
     async def _get_readiness(self, request: Empty) -> Health:
         if (health := await self._get_health(request)).is_ready:
