@@ -44,6 +44,7 @@ class RunScript(AuditScript):
         report = sign_report(
             self.keyed_run,
             advisories=tuple(self.state.advisories),
+            earlier_run_ids=tuple(item.link.run_id for item in self.state.related.ancestors[1:]),
             finalization=build_finalization(self, round_number) if round_number else None,
             is_retired=self.state.is_retired,
             key_replacements=list_key_replacements(self.state),
@@ -155,6 +156,16 @@ def test_advisory_of_the_grandparent_arrives_through_either_run():
         statuses = [item.status for item in script.state.related.ancestors]
         assert [bool(item.advisories) for item in statuses] == [False, True]
         assert set(script.state.convictions) == {0, AUDITOR}
+
+
+def test_false_pass_reaches_the_grandparent_without_the_parent():
+    grandparent, parent, _ = create_lineage(fakes=())
+    child = parent.hand_over()
+    reexecute_final_header(child, child.finalize_round(fakes=[0]))
+    grandparent.expect_rejection(child.build_report(None), "no ancestor or successor")
+    child.apply(parent.build_report())
+    grandparent.apply(child.build_report(None))
+    assert build_finalization(grandparent).reexecuted_count == 0
 
 
 def test_older_report_removes_nothing():

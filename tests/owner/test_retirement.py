@@ -1,13 +1,18 @@
 """`retire` signs the statement that stands in for a finished run's servers."""
 
+import shutil
 from contextlib import ExitStack
 
+from roundledger.cli.orders import query_cluster
 from roundledger.ledger.retirement import UNSETTLED_REASON
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.succession import retirement
+from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
 from roundledger.protocol.closing import ClosingReason, verify_closing
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file
+from tests.owner.test_restore import create_synthetic_run, pause_after_round
 from tests.support.commands import (
     create_small_run,
     edit_run_file,
@@ -80,3 +85,29 @@ def test_successor_needs_no_servers_of_a_retired_parent(tmp_path):
             options = "--fully-verified", "--output", tmp_path / "checkpoint"
             run_json("fetch", *list_reader_options(new), *options)
             run_json("hand-over", new, tmp_path / "third")
+
+
+def test_run_finds_the_restored_run_at_its_successors_urls(tmp_path):
+    first, lost, restored = (tmp_path / name for name in ("first", "lost", "restored"))
+    create_synthetic_run(first, first_port=find_free_ports())
+    with start_nodes(first), start_volunteer(first, "host"):
+        wait_for_status(first, lambda status: status["final_round"])
+        run_json("hand-over", first, lost, "--draft")
+        edit_run_file(lost, first_port=find_free_ports())
+        run_json("hand-over", first, lost)
+        with start_nodes(lost):
+            pause_after_round(lost, 1)
+            run_json("backup", lost, tmp_path / "backup")
+        shutil.rmtree(lost)
+        run_id = run_json("restore", tmp_path / "backup", restored)["run_id"]
+        with start_nodes(restored), start_volunteer(restored, "next-host"):
+            run_json("resume", restored)
+            wait_for_status(restored, lambda status: status["final_round"])
+            report = run_json("fetch", *list_reader_options(first), "--output", tmp_path / "out")
+            assert report["run_id"] == run_id
+            reply = query_cluster(
+                RunDirectory(restored),
+                lambda session: session.call_replica(GET_VERDICTS, VerdictsRead()),
+            )
+            assert reply.report.notice.body.earlier_run_ids == (Owner(first).run.run_id,)
+            assert run_json("retire", first)["successor_run_id"] == run_id

@@ -49,6 +49,8 @@ class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
     additions: Annotated[tuple[Signed[Order], ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
     # Of all rounds, as `withdrawals`.
     advisories: tuple[Advisory, ...] = ()
+    # The runs before the parent, as far as the ledger has logged them.
+    earlier_run_ids: tuple[Digest, ...] = ()
     # Of the requested round, if any.
     finalization: Finalization | None = None
     is_retired: bool = False

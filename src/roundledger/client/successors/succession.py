@@ -20,16 +20,14 @@ from roundledger.client.local.state_directory import (
     read_key,
     save_successor,
 )
+from roundledger.client.successors.descent import is_child_of, is_descendant_of
 from roundledger.concurrency import retry_until_success, run_concurrently
 from roundledger.protocol.api.admission import GET_HANDOVER
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
-from roundledger.protocol.api.related_runs import GET_CLOSINGS
-from roundledger.protocol.closing import verify_closing
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
-from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, RequestError
 from roundledger.protocol.signatures import SigningKey, verify_signature
@@ -256,10 +254,9 @@ async def _claim_invite(
         retry_timeout_ms=ATTEMPT_TIMEOUT_MS,
         on_retry=on_retry,
     ) as connection:
-        run_id, parent = connection.run.run_id, connection.run.manifest.parent
-        is_successor = parent is not None and parent.run_id == invitation.run_id
-        if parent and not (is_successor or is_direct or run_id == invitation.run_id):
-            is_successor = invitation.run_id in await _fetch_closed_ancestry(connection)
+        run_id, is_successor = connection.run.run_id, is_child_of(connection, invitation.run_id)
+        if not (is_successor or is_direct):
+            is_successor = await is_descendant_of(connection, invitation.run_id)
         if not is_successor:
             raise VerificationError(f"run {run_id.hex()} at {urls[0]} is not this run's successor")
         claim = key.sign(run_id, InviteClaim(invitation.invite.body.holder))
@@ -274,18 +271,6 @@ async def _claim_invite(
     return replace(
         invitation, replica_urls=urls, run_id=run_id, invite=invite, system_roots=system_roots
     )
-
-
-async def _fetch_closed_ancestry(connection: Connection) -> set[Digest]:
-    """Return the ids of the runs that precede a closed ancestor of the connected run."""
-    run_ids = set[Digest]()
-    for closing in (await connection.session.call_replica(GET_CLOSINGS, Read())).closings:
-        certificate = closing.body.certificate
-        manifest = certificate.manifest.body
-        verify_closing(closing, compute_run_id(manifest), connection.run.manifest.owner_key)
-        run_ids.update(item.run_id for item in certificate.finalization.ancestors)
-        run_ids.update([manifest.parent.run_id] if manifest.parent else [])
-    return run_ids
 
 
 async def _save_with_retries(

@@ -30,7 +30,9 @@ class RelatedRunRules:
             number = notice.finalization.round_number if notice.finalization else None
             link = self._timeline.run.manifest.parent
             is_closed = notice.is_retired and link is not None and number == link.round_number
-            self._add_statement(manifest, notice.verdicts, advisories, is_closed, log_index)
+            self._add_statement(
+                manifest, notice.verdicts, advisories, is_closed, log_index, notice.earlier_run_ids
+            )
         elif isinstance(command, entries.RecordClosing):
             closing = command.closing.body
             manifest = closing.certificate.manifest.body
@@ -65,6 +67,7 @@ class RelatedRunRules:
         advisories: Iterable[Advisory],
         is_closed: bool,
         log_index: int,
+        earlier_run_ids: tuple[bytes, ...] = (),
     ) -> None:
         timeline, run = self._timeline, self._timeline.run
         if (link := run.manifest.parent) and link.run_id == compute_run_id(manifest):
@@ -75,7 +78,7 @@ class RelatedRunRules:
                 timeline.parent_closing_index = min(timeline.parent_closing_index, log_index)
         if manifest.owner_key != run.manifest.owner_key or timeline.states[-1].terms.is_retired:
             return
-        is_successor = manifest.parent is not None and manifest.parent.run_id == run.run_id
+        is_successor = manifest.parent and run.run_id in (manifest.parent.run_id, *earlier_run_ids)
         for verdict in verdicts:
             held = self._logged.get(verdict.verdict_id)
             if verdict.run_id != run.run_id and (held is None or verdict.has_false_pass > held):

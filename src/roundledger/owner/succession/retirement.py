@@ -6,6 +6,7 @@ from collections.abc import Callable
 from roundledger.client.calls.connection import connect_run
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
+from roundledger.client.successors.descent import is_descendant_of
 from roundledger.ledger.retirement import UNSETTLED_REASON
 from roundledger.owner.ordering.orders import fetch_orders, issue_actions
 from roundledger.owner.ordering.signing import Owner
@@ -91,8 +92,7 @@ async def _find_successor(
         async with connect_run(
             handover.replica_urls, owner.key.public_key, system_roots=handover.system_roots
         ) as connection:
-            parent = connection.run.manifest.parent
-            if not parent or parent.run_id != owner.run.run_id:
+            if not await is_descendant_of(connection, owner.run.run_id):
                 raise VerificationError(f"run {connection.run.run_id.hex()} is no successor")
             return connection.run.run_id
     except RoundledgerError as error:

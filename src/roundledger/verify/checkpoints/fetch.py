@@ -11,6 +11,7 @@ from roundledger.client.calls.reader import Reader, convert_integer
 from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
 from roundledger.client.download.weights_cache import WeightsCache
+from roundledger.client.successors.descent import is_descendant_of
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -276,7 +277,7 @@ async def _find_successor(
         successor = await stack.enter_async_context(
             connect_run(urls, run.manifest.owner_key, system_roots=True, on_retry=session.on_retry)
         )
-        if not (link := successor.run.manifest.parent) or link.run_id != run.run_id:
+        if not await is_descendant_of(successor, run.run_id):
             raise VerificationError(f"run {successor.run.run_id.hex()} does not continue it")
         first = await fetch_verified_certificate(successor.session, successor.run, 1)
     except NotFoundError:

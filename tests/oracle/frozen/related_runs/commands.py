@@ -103,7 +103,8 @@ def _judge_report(state: LedgerState, report: VerdictReport) -> _Effect:
     if len(notice.key_replacements) < state.related.key_replacement_counts.get(run_id, 0):
         raise RejectedCommandError(f"run {run_id.hex()} has replaced a key that signed the report")
     if (depth := find_depth(state, run_id)) is None:
-        is_successor = manifest.parent and manifest.parent.run_id == state.run_id
+        ancestor_ids = (manifest.parent.run_id, *notice.earlier_run_ids) if manifest.parent else ()
+        is_successor = state.run_id in ancestor_ids
         if not is_successor or manifest.owner_key != state.manifest.owner_key:
             raise RejectedCommandError(f"run {run_id.hex()} is no ancestor or successor")
         return _Effect(run_id, state.related.ancestors, select_new_verdicts(state, notice.verdicts))

@@ -106,6 +106,7 @@ class VerdictNoticeService:
         return VerdictNotice(
             additions=state.nodes.voter_additions,
             advisories=tuple(state.advisories),
+            earlier_run_ids=tuple(item.link.run_id for item in state.related.ancestors[1:]),
             finalization=finalization,
             is_retired=state.is_retired,
             key_replacements=list_key_replacements(state),
