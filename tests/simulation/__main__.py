@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
+from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.recipe import CodecSpec
 from roundledger.training.warmup import compile_kernels
@@ -85,6 +86,7 @@ def run_seed(seed, arguments):
 
 def run_seeds(seeds, arguments):
     compile_kernels([CodecSpec()])
+    load_ledger_kernels()
     gc.freeze()  # Collections between seeds need not visit Numba's objects.
     # A wrong round number can make a node allocate without end. It then exits with MemoryError.
     resource.setrlimit(resource.RLIMIT_DATA, (MAX_PROCESS_BYTES, MAX_PROCESS_BYTES))

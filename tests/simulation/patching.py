@@ -3,7 +3,16 @@
 import pkgutil
 import sys
 from contextlib import ExitStack, contextmanager
+from functools import lru_cache
 from unittest.mock import patch
+
+import nacl.bindings
+
+from roundledger.protocol.beacon import hash_beacon_value
+
+_memoize = lru_cache(maxsize=2**13)
+_open_signed_message = _memoize(nacl.bindings.crypto_sign_open)
+_hash_beacon_value = _memoize(hash_beacon_value)
 
 
 @contextmanager
@@ -20,4 +29,14 @@ def replace_attribute(target, build_replacement):
         for namespace in (owner, *modules):
             if vars(namespace).get(name) is original:
                 stack.enter_context(patch.object(namespace, name, replacement))
+        yield
+
+
+@contextmanager
+def memoize_cryptography():
+    """Every node repeats these calls. They take and return bytes, so no wrong value is hidden."""
+    with (
+        patch("nacl.bindings.crypto_sign_open", _open_signed_message),
+        patch("roundledger.protocol.beacon.hash_beacon_value", _hash_beacon_value),
+    ):
         yield

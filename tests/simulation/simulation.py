@@ -35,7 +35,7 @@ from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
 from tests.simulation.gateways import SimulatedGateways, draw_gateway_count
 from tests.simulation.loop import SimulatedLoop
 from tests.simulation.mirror import attach_mirror
-from tests.simulation.patching import replace_attribute
+from tests.simulation.patching import memoize_cryptography, replace_attribute
 from tests.simulation.related_runs import ScriptedParent
 from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_seed
 
@@ -130,6 +130,7 @@ class Simulation(SimulatedCluster):
         gc.disable()
         try:
             with patch("time.time", self.loop.get_wall_time), ExitStack() as stack:
+                stack.enter_context(memoize_cryptography())
                 for target in self.configuration.reduced_limits:
                     stack.enter_context(_reduce_limit(target))
                 if self.gateways:  # A few auditors' passes then take the stages of a large fleet.
