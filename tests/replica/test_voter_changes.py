@@ -1,7 +1,7 @@
 """Replicas join and leave a simulated cluster, by the steps of `roundledger servers`."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from roundledger.owner.servers.lost_replicas import declare_lost
 from roundledger.owner.servers.replica_changes import ReplicaChanger
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
+from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
 from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
 from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.history import ChainLink
@@ -218,6 +219,27 @@ async def test_certificate_of_former_voters_is_no_error(cluster):
     cosigned = Cosigned(forged, tuple(map(Cosignature, (0, 1), (i.signature for i in signatures))))
     reply = await cluster.session.call_replica(PRESENT_CERTIFICATE, PresentRequest(cosigned))
     assert not reply.is_contradicted
+
+
+@simulate
+async def test_descendant_leaves_a_removed_replica_that_repeats_its_last_report(parent):
+    finalization = (await parent.finalize_round()).finalization
+    await parent.issue_action(Pause())
+    urls = {f"https://replica-{index}.invalid": f"replica-{index}" for index in range(3)}
+    child = ChangingCluster(parent.loop, build_successor(parent.keyed_run, finalization, urls))
+    child.related_nodes = {url: (parent.network, name) for url, name in urls.items()}
+    child.start_nodes()
+    await child.wait_for_state(lambda state: state.related.ancestors[0].status)
+    reply = await parent.session.call_replica(GET_VERDICTS, VerdictsRead(finalization.round_number))
+    network = Mock(**{"create_transport.return_value.call": AsyncMock(return_value=reply)})
+    child.related_nodes["https://replica-0.invalid"] = network, "replica-0"
+
+    await parent.changer.remove_node("replica-0")
+    await parent.issue_action(withdrawal := Withdraw(1, None, "wrong data", None, None))
+
+    await child.wait_for_state(
+        lambda state: withdrawal in state.related.ancestors[0].status.withdrawals, timeout_ms=30_000
+    )
 
 
 @simulate

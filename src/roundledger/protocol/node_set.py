@@ -54,6 +54,10 @@ class NodeSet(Record, frozen=True):
         return {item.node.name for item in actions if isinstance(item, RemoveNode)}
 
     @property
+    def removals(self) -> tuple[Signed[Order], ...]:
+        return tuple(order for order in self.orders if isinstance(order.body.action, RemoveNode))
+
+    @property
     def voter_changes(self) -> list[ChangeReplicas]:
         actions = (order.body.action for order in self.orders)
         return [item for item in actions if isinstance(item, ChangeReplicas)]

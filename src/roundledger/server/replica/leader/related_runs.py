@@ -32,6 +32,7 @@ CALL_TIMEOUT_MS = 2_000
 MAX_SKIPPED_POLL_COUNT = 8
 # A successor starts some time after its hand-over, so only a long silence is a problem.
 MIN_REPORTED_FAILURE_COUNT = 16
+POLLS_PER_URL = 8
 PROBLEM_CODE = "related_run"
 
 
@@ -100,14 +101,16 @@ class RelatedRunPoller:
         for source in [item for item in self._failure_counts if item not in sources]:
             self._record_answer(source)
         await run_concurrently(
-            self._poll_source(item) for item in sources if self._is_due(item, poll_count)
+            self._poll_source(item, poll_count)
+            for item in sources
+            if self._is_due(item, poll_count)
         )
 
     def _is_due(self, source: _Source, poll_count: int) -> bool:
         has_tried_all = self._failure_counts.get(source, 0) >= 2 * len(source.urls)
         return not has_tried_all or poll_count % MAX_SKIPPED_POLL_COUNT == 0
 
-    async def _poll_source(self, source: _Source) -> None:
+    async def _poll_source(self, source: _Source, poll_count: int) -> None:
         url_index = self._url_indexes.get(source, 0)
         url = source.urls[url_index % len(source.urls)]
         try:
@@ -126,6 +129,8 @@ class RelatedRunPoller:
                 self._context.problems.report_problem(PROBLEM_CODE, message, subject=source.name)
         else:
             self._record_answer(source)
+            # A removed replica could repeat its last report, which does not list its removal.
+            self._url_indexes[source] = url_index + (poll_count % POLLS_PER_URL == 0)
 
     async def _open_transport(self, url: str, owner_key: PublicKey) -> Transport:
         """Keep it, because a TLS context takes tens of milliseconds of the event loop."""
