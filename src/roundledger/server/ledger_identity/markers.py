@@ -25,8 +25,9 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.versions import check_encoded_version
 from roundledger.server.replica.log.store import LOG_DIRECTORY
-from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.storage.stamps import Stamp
 
 # Releases up to 0.2.0 wrote neither this file nor `origin.*`, whether or not the run had begun.
 TRACKING_FILE_NAME = "origin-tracked"
@@ -51,13 +52,6 @@ class OriginMarker(NamedTuple):
 class _AnchorFile(Record, frozen=True):
     format_version: Literal[1]
     position: LogPosition
-
-
-class _StampFile(Record, frozen=True):
-    format_version: Literal[1]
-    file_name: str
-    # In decimal, because it exceeds `MAX_INTEGER`.
-    change_time_ns: str
 
 
 def read_origin_marker(node_disk: Disk | None, run_id: Digest) -> OriginMarker:
@@ -112,38 +106,17 @@ def write_anchor(disk: Disk, position: LogPosition) -> None:
 
 def is_copied_directory(disk: Disk) -> bool:
     """A damaged stamp counts as a copy. Releases up to 0.3.0 wrote none, which does not."""
-    if STAMP_FILE_NAME not in _list_log_files(disk):
-        return False
-    try:
-        payload = read_snapshot(disk, STAMP_FILE_NAME)
-        check_encoded_version(STAMP_FILE_NAME, payload, _StampFile)
-        stamp = decode(payload, _StampFile)
-        return str(disk.get_change_time_ns(stamp.file_name)) != stamp.change_time_ns
-    except DamagedRecordError:
-        return True
+    stamp = Stamp(disk, STAMP_FILE_NAME)
+    return stamp.exists() and not stamp.is_original()
 
 
 def write_stamp(disk: Disk) -> None:
-    """Use a new file each time, because a restore by `rsync` skips the unchanged ones."""
-    prefix = f"{STAMP_FILE_NAME}."
-    suffixes = (name.removeprefix(prefix) for name in _list_log_files(disk))
-    old_numbers = [int(suffix) for suffix in suffixes if suffix.isdecimal()]
-    name = f"{prefix}{max(old_numbers, default=0) + 1}"
-    if len(old_numbers) > 1:
-        # An earlier attempt has failed. `log/stamp` may name its file, so that stays unchanged.
-        old_numbers.sort()
-        name = f"{prefix}{old_numbers.pop()}"
-    _create_empty_file(disk, name)
-    stamp = _StampFile(1, name, str(disk.get_change_time_ns(name)))
-    write_snapshot(disk, STAMP_FILE_NAME, encode(stamp))
-    for number in old_numbers:
-        disk.delete_file(f"{prefix}{number}")
+    Stamp(disk, STAMP_FILE_NAME).renew()
 
 
 def mark_copied_directory(disk: Disk) -> None:
     """Declare what `is_copied_directory` cannot detect, as in a copy of an earlier release."""
-    _create_empty_file(disk, name := f"{STAMP_FILE_NAME}.0")
-    write_snapshot(disk, STAMP_FILE_NAME, encode(_StampFile(1, name, "")))
+    Stamp(disk, STAMP_FILE_NAME).mark_as_copy()
 
 
 def _format_origin_prefix(run_id: Digest) -> str:
