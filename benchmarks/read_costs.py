@@ -94,7 +94,7 @@ def build_reads(replica: ModelledReplica) -> dict[str, Callable[[], Awaitable[ob
     cluster.context.observations.list_node_names.return_value = []
     view = LeaderView(finality_blocker=reads.Blocker("audits", "required audits are pending"))
     liveness = SimpleNamespace(view=view, presence=presence, view_listeners=[])
-    status, ownership = StatusService(cluster, replica, liveness), OwnershipService(Mock(), replica)
+    status, ownership = StatusService(cluster, replica, liveness), OwnershipService(replica)
     head, final = state.head_round, state.final_round
 
     async def build_proof() -> object:
