@@ -347,6 +347,8 @@ def _describe_servers(forecast: CapacityForecast, disks: DiskForecast) -> dict[s
         "needed": f"{forecast.server_count}, with together {forecast.core_count:,} cores, "
         f"{format_bytes(forecast.memory_bytes)} of memory in use and "
         f"{format_bytes(disks.total_disk_bytes)} of disk",
+        "each aggregator": f"up to {format_bytes(forecast.aggregator_peak_bytes)} of memory, in a "
+        "repair or a rollback",
         "each round": f"{forecast.core_seconds_per_round:,.0f} core-seconds",
         "peak bandwidth": f"{forecast.peak_ingress_mbit:,.0f} Mbit/s in and "
         f"{forecast.peak_egress_mbit:,.0f} Mbit/s out, on all servers",

@@ -82,7 +82,9 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
     from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
     from roundledger.server.aggregator.store.initial_state import InitialStateFiles
     from roundledger.storage.stored_dataset import StoredDataset
+    from roundledger.training.memory import limit_growth
 
+    limit_growth()
     manifest = context.run.manifest
     dataset = StoredDataset(manifest.recipe, directory.dataset_path, directory.shards_path)
     files = InitialStateFiles(

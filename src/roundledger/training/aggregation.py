@@ -70,6 +70,7 @@ class StripeState:
         self.create_draft = lambda: StateDraft(reclaim_weights(), reclaim_optimizer())
         # The packed first and second moments and, with error feedback, the residuals.
         self.optimizer_rows = _view_optimizer_rows(self._optimizer, len(weights))
+        self.second_moments: Int16Array = self.optimizer_rows[1]
         self.step_count: int = _OPTIMIZER_HEADER.unpack_from(self._optimizer.data)[2]
         self.weights_digest, self.optimizer_digest = digests or map(hash_object, self.to_buffers())
 
@@ -225,15 +226,15 @@ class StateDraft:
     def __init__(self, weights: Int32Array, optimizer: ByteArray) -> None:
         self.weights, self.optimizer = weights, optimizer
 
-    @property
-    def has_shared_arrays(self) -> bool:
-        return not (self.weights.flags.writeable and self.optimizer.flags.writeable)
+    def list_shared_arrays(self) -> list[Int32Array | ByteArray]:
+        return [array for array in (self.weights, self.optimizer) if not array.flags.writeable]
 
-    def copy_shared_arrays(self) -> None:
+    def copy_shared_arrays(self) -> Self:
         if not self.weights.flags.writeable:
             self.weights = copy_array(self.weights)
         if not self.optimizer.flags.writeable:
             self.optimizer = copy_array(self.optimizer)
+        return self
 
     def start_step(self, recipe: Recipe, stripe_sum: StripeSum) -> Callable[[range], bytes]:
         """Count one step. Return a function that takes it for a range, and returns that delta.
@@ -276,23 +277,11 @@ class StateDraft:
         return StripeState(self.weights, self.optimizer, digests)
 
 
-def create_owned_state(create_state: Callable[[], StripeState]) -> StripeState:
-    """Copy the arrays that the new state has borrowed, so that its first step need not."""
-    state = create_state()
-    digests, create_draft = (state.weights_digest, state.optimizer_digest), state.create_draft
-    del state
-    draft = create_draft()
-    del create_draft  # Each borrowed array is then freed as soon as it is copied.
-    draft.copy_shared_arrays()
-    return draft.to_state(digests)
-
-
 def advance_stripe(
     recipe: Recipe, state: StripeState, stripe_sum: StripeSum
 ) -> tuple[StripeState, bytes, StripeResult]:
     """Return the next state, the encoded delta and their digests. No argument is modified."""
-    draft = state.create_draft()
-    draft.copy_shared_arrays()
+    draft = state.create_draft().copy_shared_arrays()
     delta = draft.start_step(recipe, stripe_sum)(range(len(draft.weights)))
     state = draft.to_state()
     digests = hash_object(delta), state.weights_digest, state.optimizer_digest

@@ -6,13 +6,14 @@ sum, so it can be measured while the update is added. See journal/one-pass-scree
 
 from collections.abc import Sequence
 from functools import cache
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
-from roundledger.training.aggregation import StripeState, StripeSum
+from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
 from roundledger.training.codecs.int8 import Int8Codec, decode_chunk, group_payloads
@@ -20,7 +21,7 @@ from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
 from roundledger.training.codecs.vector_kernels import process_chunks
 from roundledger.training.intrinsics import prefer_wide_vectors
 from roundledger.training.jit import jit, jit_reordered
-from roundledger.training.optimizer import tabulate_step_scales
+from roundledger.training.optimizer import Int16Array, tabulate_step_scales
 
 FloatArray = NDArray[np.float32]
 
@@ -31,9 +32,16 @@ GROUP_SIZE = 64
 get_step_scales = cache(tabulate_step_scales)
 
 
+class SecondMomentSource(Protocol):
+    """A `StripeState`, or a copy of the only part of it that the screens read."""
+
+    @property
+    def second_moments(self) -> Int16Array: ...
+
+
 def measure_leverages(
     recipe: Recipe,
-    state: StripeState,
+    state: SecondMomentSource,
     payloads: Sequence[Buffer],
     stripe_sum: StripeSum | None = None,
 ) -> FloatArray:
@@ -43,7 +51,7 @@ def measure_leverages(
     """
     codec, second_moments = (
         create_codec(recipe.update_codec),
-        state.optimizer_rows[1].view(np.uint16),
+        state.second_moments.view(np.uint16),
     )
     arrays = [codec.view_payload(payload, len(second_moments)) for payload in payloads]
     rows = np.zeros((len(arrays), 2), np.float32)

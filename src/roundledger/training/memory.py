@@ -5,6 +5,10 @@ to the kernel, and faulting them in again can cost more than the arithmetic that
 journal/real-size.md.
 """
 
+import ctypes
+import gc
+import math
+import platform
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
@@ -18,9 +22,12 @@ PAGE_BYTES = 4096
 # Sizes are rounded up to a multiple of this, and smaller arrays are left to the C allocator.
 SIZE_CLASS_BYTES = 4 * 1024**2
 MAX_SPARE_BYTES_PER_CLASS = 4 * 1024**3
+# Mapping this many bytes takes about as long as a server's garbage collection.
+MIN_COLLECTING_BYTES = 64 * 1024**2
 
 # By size. Appending to and popping from a deque are atomic, so any thread may do both.
 _spare_blocks: defaultdict[int, deque[NDArray[np.uint8]]] = defaultdict(deque)
+_min_collecting_bytes = math.inf
 
 
 def allocate_array(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
@@ -29,9 +36,12 @@ def allocate_array(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
     if byte_count < SIZE_CLASS_BYTES:
         return np.empty(count, dtype)
     block_bytes = -(-byte_count // SIZE_CLASS_BYTES) * SIZE_CLASS_BYTES
-    try:
-        block = _spare_blocks[block_bytes].pop()
-    except IndexError:
+    if (block := _take_spare_block(block_bytes)) is None and block_bytes >= _min_collecting_bytes:
+        gc.collect()  # The traceback of a handled error can keep a block in a reference cycle.
+        if (block := _take_spare_block(block_bytes)) is None:
+            free_spare_blocks()
+            _trim_heap()
+    if block is None:
         block = np.empty(block_bytes, np.uint8)
         block[::PAGE_BYTES] = 0
     # Its base is a memoryview, so NumPy makes `array`, and not `block`, the base of every view.
@@ -62,6 +72,25 @@ def free_spare_blocks() -> None:
     """Call it while the blocks that every round needs are in use."""
     for spare_blocks in list(_spare_blocks.values()):
         spare_blocks.clear()
+
+
+def limit_growth() -> None:
+    """Map a large block only after freeing the unused ones. It suits a process of few objects."""
+    global _min_collecting_bytes
+    _min_collecting_bytes = MIN_COLLECTING_BYTES
+
+
+def _trim_heap() -> None:
+    """Return the pages of freed buffers, which glibc keeps if a later allocation follows them."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)
+
+
+def _take_spare_block(block_bytes: int) -> NDArray[np.uint8] | None:
+    try:
+        return _spare_blocks[block_bytes].pop()
+    except IndexError:
+        return None
 
 
 def _release_block(block: NDArray[np.uint8]) -> None:

@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
-from roundledger.training.aggregation import StripeState, StripeSum
+from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.int8 import Int8Codec, group_payloads
 from roundledger.training.codecs.record_vectors import LANE_COUNT
 from roundledger.training.codecs.top_k import TopKCodec
 from roundledger.training.codecs.vector_kernels import allocate_scratch, list_addresses
-from roundledger.training.leverage import FloatArray, get_step_scales
+from roundledger.training.leverage import FloatArray, SecondMomentSource, get_step_scales
 from roundledger.training.screen_kernels import (
     AGGREGATE_DOT,
     COLUMN_COUNT,
@@ -92,7 +92,7 @@ class StatisticsCollector:
         recipe: Recipe,
         stripe_index: int,
         stripe_sum: StripeSum,
-        state: StripeState,
+        state: SecondMomentSource,
         sketch_seed: bytes,
     ) -> None:
         """`stripe_sum` is the sum of the sealed set, and must not change during collection.
@@ -104,7 +104,7 @@ class StatisticsCollector:
         self._codec = create_codec(recipe.update_codec)
         self._first_parameter = recipe.stripe_bounds[stripe_index]
         self._totals = stripe_sum.totals
-        self._second_moments = state.optimizer_rows[1].view(np.uint16)
+        self._second_moments = state.second_moments.view(np.uint16)
         self._step_scales = get_step_scales()
         self._key = int.from_bytes(hash_bytes("sketch", sketch_seed)[:4], "little")
         self._rows: dict[int, bytes] = {}

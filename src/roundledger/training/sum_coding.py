@@ -81,10 +81,10 @@ def decode_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: in
 
 
 def hash_encoded_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: int) -> Digest:
-    """Return the digest of `decode_sum`'s result. A compact sum takes the memory of one block."""
+    """Return the digest of `decode_sum`'s result. This takes the memory of one block."""
     count = len(recipe.get_stripe_range(stripe_index))
     if not is_compact(data, count):
-        return decode_sum(recipe, stripe_index, data, update_count).compute_digest()
+        return hash_totals(update_count, [np.frombuffer(data, f"<i{len(data) // count}")])
     buffer = np.empty(min(count, BLOCK_TOTALS), np.int32)
     blocks = (buffer[: count - start] for start in range(0, count, BLOCK_TOTALS))
     return hash_totals(update_count, _decode_blocks(data, blocks))

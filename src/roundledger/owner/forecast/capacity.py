@@ -1,7 +1,9 @@
 """The servers that a run needs, and what they cost. See journal/sizing-the-servers.md."""
 
 import math
+from collections import Counter
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,6 +16,9 @@ from roundledger.owner.setup.placement import choose_aggregator_count, plan_plac
 from roundledger.owner.setup.settings import MAX_NODE_COUNT, RunSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
+from roundledger.server.aggregator.memory_budget import count_spare_arrays
+from roundledger.server.aggregator.sizes import StripeSizes
+from roundledger.server.aggregator.stripe import MAX_CACHED_OBJECT_COUNT
 
 DAYS_PER_MONTH = 365.25 / 12
 GIGABYTE, TERABYTE = 1e9, 1e12
@@ -44,6 +49,8 @@ class UnitCosts:
     # Of each copy.
     stripe_bytes: float = 20e6
     parameter_bytes: float = 13
+    # The encoded sums and the batches of repairs, beside `MemoryBudget`'s spare arrays.
+    repair_parameter_bytes: float = 2.5
 
 
 UNIT_COSTS = UnitCosts()
@@ -84,6 +91,8 @@ class CapacityForecast(Struct, frozen=True):
     core_seconds_per_round: float
     core_count: int
     memory_bytes: int
+    # Of the aggregator with the most stripes, in any repair or rollback.
+    aggregator_peak_bytes: int
     server_count: int
     # While all hosts of one class upload, with the relayed copies, and while all get the delta.
     peak_ingress_mbit: float
@@ -136,6 +145,25 @@ def estimate_load(
     return core_seconds, node_count * costs.node_bytes + state_bytes
 
 
+def estimate_aggregator_peak_bytes(
+    settings: RunSettings, recipe: Recipe, costs: UnitCosts = UNIT_COSTS
+) -> int:
+    groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
+    stripe_count = max(Counter(chain.from_iterable(groups)).values())
+    sizes = max(
+        (StripeSizes(recipe, index) for index in range(recipe.stripe_count)),
+        key=lambda item: item.parameter_count,
+    )
+    # `parameter_bytes` has a state without error feedback, and the sum.
+    stripe_bytes = sizes.state_bytes - 2 * sizes.weights_bytes + costs.stripe_bytes
+    stripe_bytes += sizes.parameter_count * (costs.parameter_bytes + costs.repair_parameter_bytes)
+    spare_bytes = count_spare_arrays(stripe_count) * sizes.weights_bytes
+    # Smaller stripes keep earlier states instead, as far as the caches have room.
+    cache_bytes = settings.nodes.aggregator.cache_bytes // 2
+    cached_bytes = min(cache_bytes, MAX_CACHED_OBJECT_COUNT * stripe_count * sizes.state_bytes)
+    return round(costs.node_bytes + stripe_count * stripe_bytes + max(spare_bytes, cached_bytes))
+
+
 def forecast_capacity(
     settings: RunSettings, recipe: Recipe, workload: Workload, links: Links, size: ServerSize
 ) -> CapacityForecast:
@@ -159,6 +187,7 @@ def forecast_capacity(
         core_seconds,
         core_count,
         round(memory_bytes),
+        estimate_aggregator_peak_bytes(settings, recipe),
         server_count,
         min(links.server_mbit, copy_count * upload_mbit),
         min(links.server_mbit, egress_mbit),
@@ -188,7 +217,8 @@ def list_server_limits(
     if not (count := len(settings.cluster.machines)):
         return []
     limits, seconds = [], capacity.core_seconds_per_round / (count * size.server_cores)
-    if capacity.memory_bytes > count * size.server_gb * GIGABYTE:
+    machine_bytes = max(capacity.memory_bytes / count, capacity.aggregator_peak_bytes)
+    if machine_bytes > size.server_gb * GIGABYTE:
         limits.append(PaceLimit(0, f"the {count} machines lack memory (--server-gb)"))
     if seconds > settings.rounds.round_seconds:
         reason = f"the {count} machines compute for {seconds:,.0f} s per round (--server-cores)"

@@ -93,7 +93,8 @@ class StripeHoldings:
                 own_index in (*group.holder_indexes, *group.planned_indexes)
                 for group in state.groups
             )
-            stripe = Stripe(state.manifest, self._settings, index, max(1, held_count))
+            memory = self._shared.pacer.memory
+            stripe = Stripe(state.manifest, self._settings, index, max(1, held_count), memory)
             self._recovering[index] = GroupMember(stripe, self._shared)
             self._shared.backlog.stripe_count = len(self._shared.stripes)
             await self._require_space(index)

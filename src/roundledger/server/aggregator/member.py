@@ -41,7 +41,6 @@ from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.store.sum_budget import SumBudget
 from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import BACKGROUND_PAUSE_MS, ChangeSignal
@@ -84,7 +83,6 @@ class SharedComponents:
     archive_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
-    sum_budget: SumBudget = field(default_factory=SumBudget)
     state_copy_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
@@ -107,13 +105,7 @@ class GroupMember:
         self.space = StripeSpace(shared.space, lambda: peers.is_member)
         space = cast(DiskSpace, self.space)
         self.store = store = StripeStore(
-            stripe,
-            ledger,
-            context.disk,
-            space,
-            shared.archive,
-            shared.backup_archive,
-            shared.sum_budget,
+            stripe, ledger, context.disk, space, shared.archive, shared.backup_archive
         )
         self.states = states = StateStore(store, pacer, shared.load_initial_weights)
         self._weights_store = WeightsStore(store)
@@ -303,7 +295,7 @@ class GroupMember:
         if (move := self.peers.own_move) not in (None, self._checked_move):
             if files := self._initial_files:
                 for file in files.list_files(self.stripe.index):
-                    await asyncio.to_thread(files.read_verified, file)
+                    await asyncio.to_thread(files.verify_file, file)
             if self.stripe.index == FINGERPRINT_STRIPE:
                 await self._shared.fingerprints.copy_records()
             self._checked_move = move

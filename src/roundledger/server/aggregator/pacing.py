@@ -3,12 +3,12 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
-from functools import cached_property
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.memory_budget import MemoryBudget
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.waiting import ChangeNotifier
 
@@ -32,14 +32,10 @@ class BulkPacer:
         self._urgent_end_ms = -math.inf
         # The event loop needs no core of its own, because it is idle between a seal and its commit.
         self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
+        self.memory = MemoryBudget(stripes)
         self.state_transfer_lock = asyncio.Lock()
         self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
-
-    @cached_property
-    def resum_permits(self) -> asyncio.Semaphore:
-        """Summing a round again takes the memory of one more sum, beside that of the open round."""
-        return asyncio.Semaphore(max(1, len(self._stripes) // 2))
 
     @property
     def _served_bytes_per_host(self) -> float:
@@ -77,7 +73,8 @@ class BulkPacer:
         if not self.max_delay_ms:
             yield
             return
-        async with self._step_lock:
+        # The holder of the lock may be waiting for a lease.
+        async with nullcontext() if self.memory.is_leaseholder() else self._step_lock:
             await self.wait_for_distribution()
             yield
 

@@ -177,17 +177,32 @@ class PeerGroup:
             self.peer_names, partial(self.download_object, round_number, digest)
         )
 
-    async def download_object(
+    async def download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
+        data = await self.download_ranges(FETCH_OBJECT, round_number, digest, name)
+        if await asyncio.to_thread(hash_object, data) != digest:
+            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
+        return data
+
+    async def download_into(
         self,
+        target: memoryview,
         round_number: int,
         digest: Digest,
         name: str,
         endpoint: Endpoint[ObjectRead, ByteRange] = FETCH_OBJECT,
-    ) -> bytes:
-        data = await self.download_ranges(endpoint, round_number, digest, name)
-        if await asyncio.to_thread(hash_object, data) != digest:
+    ) -> None:
+        """Fill `target` with an object of its size, which is then never in memory twice."""
+        unfilled = target
+
+        async def copy_range(data: memoryview) -> None:
+            nonlocal unfilled
+            if len(data) > len(unfilled):
+                raise UnavailableError(f"digest={digest.hex()} has over {len(target)} bytes")
+            unfilled[: len(data)], unfilled = data, unfilled[len(data) :]
+
+        await self.stream_ranges(endpoint, round_number, digest, name, copy_range)
+        if await asyncio.to_thread(hash_object, target) != digest:
             raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
-        return data
 
     async def download_ranges(
         self,

@@ -1,15 +1,19 @@
 """What is constant about one stripe: its sizes, codecs, batches and cache capacities."""
 
-from collections.abc import Iterator, Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import astuple
 
+from roundledger.concurrency import compute_by_size
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import MEBIBYTE, Buffer, Record, Unsigned
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
+from roundledger.server.aggregator.memory_budget import MemoryBudget, ValueT
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.sizes import StripeSizes
 from roundledger.training.aggregation import StripeSum
@@ -52,7 +56,12 @@ def split_buffer(data: Buffer, part_bytes: int) -> list[memoryview]:
 
 class Stripe(StripeSizes):
     def __init__(
-        self, manifest: Manifest, settings: AggregatorSettings, index: int, held_stripe_count: int
+        self,
+        manifest: Manifest,
+        settings: AggregatorSettings,
+        index: int,
+        held_stripe_count: int,
+        memory: MemoryBudget | None = None,
     ) -> None:
         super().__init__(manifest.recipe, index)
         self.index = index
@@ -70,7 +79,19 @@ class Stripe(StripeSizes):
         self.cache_bytes = settings.cache_bytes // (CACHE_COUNT * held_stripe_count)
         # Such a stripe keeps no earlier state for rollbacks, so each step changes it in place.
         self.holds_one_state = self.count_cacheable(self.state_bytes) == 1
+        self.memory = memory or MemoryBudget([self])
         self._initial_checkpoint = manifest.initial_checkpoint
+
+    async def allocate(self, create: Callable[[], ValueT]) -> ValueT:
+        """Run `create`, which allocates one sum or part of a state, on a thread within `memory`."""
+        return await self._lease_array(partial(asyncio.to_thread, create))
+
+    async def create_sum(self) -> StripeSum:
+        create = partial(StripeSum, self.recipe, self.index)
+        return await self._lease_array(partial(compute_by_size, self.weights_bytes, create))
+
+    def _lease_array(self, create: Callable[[], Awaitable[ValueT]]) -> Awaitable[ValueT]:
+        return self.memory.lease_array(self.index, create) if self.holds_one_state else create()
 
     def count_cacheable(self, object_bytes: int) -> int:
         """Return the capacity of one of this stripe's caches, which is at least one object."""

@@ -9,6 +9,7 @@ from typing import Generic, NamedTuple, NoReturn, TypeVar
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.aggregator.memory_budget import scope_leases
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
@@ -129,7 +130,8 @@ class ChangeSignal(ChangeNotifier):
         while True:
             reconciled_version = self.version
             try:
-                await reconcile()
+                with scope_leases():
+                    await reconcile()
             except RECOVERABLE_ERRORS as error:
                 failure_count += 1
                 if failure_count == LOGGED_FAILURE_COUNT:

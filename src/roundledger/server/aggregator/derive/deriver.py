@@ -6,7 +6,7 @@ advanced in place, unless something refers to it, so no frame here keeps a paren
 See journal/step-in-place.md.
 """
 
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import Round
@@ -22,6 +22,7 @@ from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.stall_timer import StallTimer
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.derive.stepper import Stepper
+from roundledger.server.aggregator.memory_budget import is_deriving
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.store.states import HeldState, SnapshotKey, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -125,6 +126,7 @@ class Deriver:
 
     async def reconcile(self) -> None:
         """Take one step. A step that makes progress notifies the store, which causes the next."""
+        is_deriving.set(True)
         state = self._ledger.state
         if not self._unconfirmed and (state.sealed_rounds or not self._states.has_head_state()):
             await self._states.prepare_step()
@@ -156,24 +158,28 @@ class Deriver:
 
     async def rederive_delta(self, round_number: int, stripe_sum: StripeSum | None = None) -> None:
         """Recompute and store the delta of a committed round, when no member has it."""
-        held = await self.rebuild_state(round_number - 1)
-        await self._store_delta((await self.rederive_round(held, stripe_sum)).commit)
+        parents = [await self.rebuild_state(round_number - 1)]
+        await self._store_delta((await self.rederive_round(parents, stripe_sum)).commit)
 
     async def rebuild_state(self, round_number: int) -> HeldState:
         """Return the state of a committed round of the lineage, however old it is."""
-        held = await self._states.load_nearest(round_number)
-        while held.round_number < round_number:
-            held = await self.rederive_round(held)
-        return held
+        parents = [await self._states.load_nearest(round_number)]
+        while parents[0].round_number < round_number:
+            parents.append(await self.rederive_round(parents))
+        return parents[0]
 
     async def rederive_round(
-        self, parent: HeldState, stripe_sum: StripeSum | None = None
+        self, parents: list[HeldState], stripe_sum: StripeSum | None = None
     ) -> HeldState:
-        """Return the verified state of the committed round after `parent`."""
+        """Return the verified state of the committed round after the one in `parents`.
+
+        That one is removed from the list, so that the step can change it in place.
+        """
+        parent, create_draft = parents[0].commit, parents.pop().state.create_draft
         commit = await self._store.load_commit(parent.round_number + 1)
         stripe_sum = stripe_sum or await self._sums.load_sum(commit)
-        held = await self._advance(parent.state.create_draft(), commit, stripe_sum)
-        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
+        held = await self._advance(create_draft(), commit, stripe_sum)
+        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent):
             raise UnavailableError(f"round {commit.round_number} was abandoned meanwhile")
         if held.commit != commit:
             await self._discard_inputs(held.commit, commit)
@@ -241,15 +247,18 @@ class Deriver:
         newest = self.candidates[-1] if self.candidates else self._states.get_newest()
         return newest.commit if newest else None
 
-    def _take_newest(self, expected: StripeCommit) -> StateDraft:
+    async def _take_newest(self, expected: StripeCommit) -> StateDraft:
+        if not (self.candidates or self._states.can_rebuild(expected.round_number)):
+            await self._states.prepare_step()  # Damage may have been found since the last call.
         if self._get_newest_commit() != expected:
             raise UnavailableError(f"the state of round {expected.round_number} was discarded")
         if not self.candidates:
             self._taken_commit = expected
-            return self._states.take_newest()
+            return await self._states.take_newest()
         create_draft = self.candidates[-1].state.create_draft
         if self._stripe.holds_one_state:
             self.candidates = []
+            return await self._states.reclaim_draft(create_draft)
         return create_draft()
 
     async def _prepare_candidate(
@@ -257,20 +266,20 @@ class Deriver:
     ) -> None:
         number, start_ms = round_.round_number, get_monotonic_ms()
         is_resummed = self._stripe.holds_one_state and number in self._states.sums.seal_indexes
-        async with self._pacer.resum_permits if is_resummed else nullcontext():
+        async with self._sums.reserve_memory(number) as may_keep_sum:
             stripe_sum = await self._sums.finish_sum(round_)
             if stripe_sum is None or self._ledger.is_abandoned(SnapshotKey(number, seal_index)):
                 return
-            step = await self.stepper.take_step(number, self._take_newest(parent), stripe_sum)
+            step = await self.stepper.take_step(number, await self._take_newest(parent), stripe_sum)
             self._early_deltas = [(number, step.delta_digest)]
             self._store.changes.notify()
             held = await self.stepper.hash_step(step, seal_index)
             if is_resummed:
                 await self._sums.store_early(round_, held.commit, stripe_sum)
         self._sums.keep_parity(held.commit)
-        if not is_resummed:
+        if may_keep_sum:
             self._sums.latest = held.commit, stripe_sum
-            if self._stripe.holds_one_state:
+            if self._stripe.holds_one_state and not is_resummed:
                 free_spare_blocks()  # Every stripe of the process has its sum now.
         max_count = self._stripe.count_cacheable(self._stripe.state_bytes)
         self.candidates = [*self.candidates, held][-max_count:]
@@ -284,9 +293,7 @@ class Deriver:
     ) -> HeldState:
         """Return this member's own result for the round and seal of `commit`."""
         step = await self.stepper.take_step(commit.round_number, draft, stripe_sum)
-        held = await self.stepper.hash_step(step, commit.seal_index)
-        self._sums.latest = held.commit, stripe_sum
-        return held
+        return await self.stepper.hash_step(step, commit.seal_index)
 
     async def _store_delta(self, commit: StripeCommit) -> bool:
         """Make a delta durable. Return False if it is neither on the disk nor in the cache."""
@@ -312,17 +319,25 @@ class Deriver:
             with suppress(RequestError):
                 self._add_newest(await self._transfer.copy_head_state())
                 return
+            newest = self._get_newest_commit()  # The copy may have discarded it.
         is_next = newest is not None and newest.round_number + 1 == head_round
         if self._stripe.holds_one_state and self._may_skip_hashes and not is_next:
             self._may_skip_hashes = False  # After any failure, each round is verified by itself.
-            async with self._pacer.resum_permits:
+            async with self._sums.reserve_memory(None):
                 with suppress(DamagedRecordError):
                     self._may_skip_hashes = await self._replay_unhashed(newest)
             self._store.changes.notify()
         elif newest is None:
-            self._states.add_newest(await self._states.load_nearest(head_round))
-        else:
-            await self._replay_round(newest)
+            async with self._sums.reserve_memory(None):
+                await self._load_snapshot()
+        elif not await self._replay_round(newest):
+            self.is_rebuilding = True
+            await self._transfer.wait_for_repair(newest.round_number + 1)
+
+    async def _load_snapshot(self) -> None:
+        """The initial state takes the memory of a sum while it is built."""
+        await self._states.discard_states()
+        self._states.add_newest(await self._states.load_nearest(self._ledger.state.head_round))
 
     async def _replay_unhashed(self, newest: StripeCommit | None) -> bool:
         """Replay up to `MAX_UNHASHED_ROUNDS`, hash the state once, and return whether it is right.
@@ -335,13 +350,13 @@ class Deriver:
         elif rewound := await self._states.rewind_abandoned():
             commit, draft = rewound
         else:
-            self._states.add_newest(await self._states.load_nearest(ledger.state.head_round))
+            await self._load_snapshot()
             return True
         for _ in range(min(MAX_UNHASHED_ROUNDS, ledger.state.head_round - commit.round_number)):
             next_commit = await store.load_commit(commit.round_number + 1)
             if (stripe_sum := await self._sum_committed_round(next_commit)) is None:
                 break
-            draft, commit = draft or self._take_newest(commit), next_commit
+            draft, commit = draft or await self._take_newest(commit), next_commit
             step = await self.stepper.take_step(commit.round_number, draft, stripe_sum)
             if step.delta_digest != commit.result.delta:
                 return False
@@ -357,21 +372,24 @@ class Deriver:
         self._add_newest(held)
         return True
 
-    async def _replay_round(self, parent: StripeCommit) -> None:
+    async def _replay_round(self, parent: StripeCommit) -> bool:
+        """Return False if the round after `parent` awaits repair."""
         commit = await self._store.load_commit(parent.round_number + 1)
-        if (stripe_sum := await self._sum_committed_round(commit)) is None:
-            self.is_rebuilding = True
-            await self._transfer.wait_for_repair(commit.round_number)
-            return
-        held = await self._advance(self._take_newest(parent), commit, stripe_sum)
+        async with self._sums.reserve_memory(commit.round_number) as may_keep_sum:
+            if (stripe_sum := await self._sum_committed_round(commit)) is None:
+                return False
+            held = await self._advance(await self._take_newest(parent), commit, stripe_sum)
+            self._sums.latest = (held.commit, stripe_sum) if may_keep_sum else None
+            del stripe_sum
         if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent):
             self._store.changes.notify()
-            return
+            return True
         if held.commit != commit:
             await self._discard_inputs(held.commit, commit)
             raise VerificationError(f"round {commit.round_number} differs from its commit")
         await self._store_committed_delta(commit)
         self._add_newest(held)
+        return True
 
     async def _sum_committed_round(self, commit: StripeCommit) -> StripeSum | None:
         round_ = self._ledger.state.rounds.get(RoundNumber(commit.round_number))

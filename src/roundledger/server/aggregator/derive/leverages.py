@@ -6,10 +6,9 @@ from dataclasses import dataclass, field
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
-from roundledger.server.aggregator.store.states import HeldState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.training.aggregation import StripeSum
-from roundledger.training.leverage import measure_leverages
+from roundledger.training.leverage import SecondMomentSource, measure_leverages
 
 
 @dataclass
@@ -33,7 +32,8 @@ class LeverageCache:
     async def measure_payloads(
         self,
         round_number: int,
-        held: HeldState,
+        state_round: int,
+        state: SecondMomentSource,
         digests: Sequence[Digest],
         payloads: Sequence[Buffer],
         stripe_sum: StripeSum | None = None,
@@ -41,15 +41,15 @@ class LeverageCache:
         """Return the rows of `payloads`, and add those to `stripe_sum` in the same pass."""
         store = self._store
         array = await asyncio.to_thread(
-            measure_leverages, store.stripe.recipe, held.state, payloads, stripe_sum
+            measure_leverages, store.stripe.recipe, state, payloads, stripe_sum
         )
         for number in [
             number for number in self._rounds if number <= store.ledger.state.final_round
         ]:
             del self._rounds[number]
         measured = self._rounds.get(round_number)
-        if measured is None or measured.state_round != held.round_number:
-            measured = self._rounds[round_number] = _RoundLeverages(held.round_number)
+        if measured is None or measured.state_round != state_round:
+            measured = self._rounds[round_number] = _RoundLeverages(state_round)
         rows = [row.tobytes() for row in array]
         measured.rows.update(zip(digests, rows, strict=True))
         return rows

@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from roundledger.concurrency import get_monotonic_ms
@@ -31,6 +31,12 @@ from roundledger.training.aggregation import StripeSum
 MAX_MEMORY_WAIT_ROUND_FRACTION = 1 / 3
 
 
+def _is_mostly_kept(round_: Round, summed_digests: Counter[Digest]) -> bool:
+    """Return whether correcting the sum of an earlier seal is faster than a new sum."""
+    kept = Counter(round_.list_update_digests()) & summed_digests
+    return 2 * kept.total() > summed_digests.total()
+
+
 class RoundSums:
     def __init__(
         self, store: StripeStore, states: StateStore, peers: PeerGroup, pacer: BulkPacer
@@ -49,10 +55,37 @@ class RoundSums:
 
     async def add_arrivals(self, round_: Round) -> None:
         ledger = self._store.ledger
-        max_wait_ms = MAX_MEMORY_WAIT_ROUND_FRACTION * ledger.state.policy.round_ms
-        is_early = get_monotonic_ms() < ledger.round_closed_ms + max_wait_ms
-        if not (self.latest and self._store.stripe.holds_one_state and is_early):
-            await (await self._obtain_running_sum(round_)).add_arrivals()
+        if self._store.stripe.holds_one_state:
+            max_wait_ms = MAX_MEMORY_WAIT_ROUND_FRACTION * ledger.state.policy.round_ms
+            is_early = get_monotonic_ms() < ledger.round_closed_ms + max_wait_ms
+            if (self.latest and is_early) or self._has_other_sum(round_.round_number):
+                return
+            self.latest = None
+        await (await self._obtain_running_sum(round_)).add_arrivals()
+
+    @asynccontextmanager
+    async def reserve_memory(self, round_number: int | None) -> AsyncIterator[bool]:
+        """Enter this to derive a round, or any with None. Yield whether its sum may then stay.
+
+        A large stripe has the memory of one sum, which the open round keeps through a rollback.
+        """
+        stripe = self._store.stripe
+        if stripe.holds_one_state and self.latest and self.latest[0].round_number != round_number:
+            self.latest = None
+        if not self._has_other_sum(round_number):
+            yield True
+            return
+        kept_rounds = set(self._running_sums)
+        async with stripe.memory.reserve_second_sum(stripe.index):
+            try:
+                yield False
+            finally:
+                for number in self._running_sums.keys() - kept_rounds:
+                    del self._running_sums[number]
+
+    def _has_other_sum(self, round_number: int | None) -> bool:
+        is_large = self._store.stripe.holds_one_state
+        return is_large and any(number != round_number for number in self._running_sums)
 
     async def finish_sum(self, round_: Round) -> StripeSum | None:
         """Return the sum of a sealed, non-final round, or None while updates are missing."""
@@ -72,8 +105,11 @@ class RoundSums:
             self._store.parities.put(commit, self._parity)
 
     def release_running_sums(self, derived_round: int) -> None:
-        for number in [number for number in self._running_sums if number <= derived_round]:
-            del self._running_sums[number]
+        rounds = self._store.ledger.state.rounds
+        for number, running in list(self._running_sums.items()):
+            round_ = rounds.get(RoundNumber(number))
+            if number <= derived_round or not round_ or round_.base_digest != running.base_digest:
+                del self._running_sums[number]
 
     async def discard_sum(self, round_number: int) -> None:
         self.latest = None
@@ -86,15 +122,18 @@ class RoundSums:
         store, number = self._store, commit.round_number
         if self.latest and self.latest[0] == commit:
             return self.latest[1]
-        if stored := await self._states.sums.load_sum(number):
-            if stored.commit == commit:
+        round_ = store.ledger.state.rounds.get(RoundNumber(number))
+
+        def is_useful(stored_commit: StripeCommit, digests: Counter[Digest]) -> bool:
+            return stored_commit == commit or bool(
+                round_ and store.holds_updates(round_) and _is_mostly_kept(round_, digests)
+            )
+
+        if stored := await self._states.sums.load_sum(number, is_useful):
+            if stored.commit == commit or round_ is None:
                 return stored.stripe_sum
-            if (
-                round_ := store.ledger.state.rounds.get(RoundNumber(number))
-            ) and store.holds_updates(round_):
-                digests = await store.list_update_digests(commit)
-                return await self._create_running_sum(round_, stored).correct(digests)
-            del stored  # Its memory serves the next source.
+            running, stored = self._create_running_sum(round_, stored), None
+            return await running.correct(await store.list_update_digests(commit))
         if store.catalog.is_incomplete(number) and (backup := await store.backups.find_sum(commit)):
             return backup
         if index := await store.find_sum_index(commit):
@@ -103,16 +142,21 @@ class RoundSums:
 
     async def reconcile_files(self) -> None:
         """Keep a sum for each round after the snapshot from which a rollback would replay."""
-        store, files = self._store, self._states.sums
-        await files.delete_sums_before(self._states.get_final_snapshot_round() + 1)
+        await self._states.sums.delete_sums_before(self._states.get_final_snapshot_round() + 1)
         if not self._select_unstored_commit():
             return
         await self._pacer.wait_for_distribution()
         async with self._pacer.schedule_bulk_step():
-            if commit := self._select_unstored_commit():  # Later rounds may have been derived.
-                async with self._limit_memory(commit):
-                    digests = Counter(await store.list_update_digests(commit))
-                    await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
+            if (commit := self._select_unstored_commit()) is None:  # It may have changed.
+                return
+            if self.latest and self.latest[0] == commit:
+                await self._write_sum(commit)
+                return
+        await self._write_sum(commit)  # It may wait for memory, so it delays no other bulk step.
+
+    async def _write_sum(self, commit: StripeCommit) -> None:
+        digests = Counter(await self._store.list_update_digests(commit))
+        await self._states.sums.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
 
     def _select_unstored_commit(self) -> StripeCommit | None:
         """The sum in memory is first, and is released before any other is loaded."""
@@ -136,11 +180,6 @@ class RoundSums:
             round_sum = RoundSum(commit, Counter(round_.list_update_digests()), stripe_sum)
             with suppress(StorageError):
                 await self._states.sums.write_sum(round_sum)
-
-    def _limit_memory(self, commit: StripeCommit) -> AbstractAsyncContextManager[None]:
-        is_in_memory = self.latest and self.latest[0] == commit
-        is_large = self._store.stripe.holds_one_state
-        return self._pacer.resum_permits if is_large and not is_in_memory else nullcontext()
 
     def _awaits_screens(self, round_number: int) -> bool:
         """Only the screens of a sampled round read its sum."""
@@ -168,23 +207,21 @@ class RoundSums:
         number = round_.round_number
         running = self._running_sums.get(number)
         if running is None or running.base_digest != round_.base_digest:
-            stored = await self._states.sums.load_sum(number) if round_.contribution_count else None
+            self._running_sums.pop(number, None)
+            running = stored = None
+            if round_.contribution_count:
+                files = self._states.sums
+                stored = await files.load_sum(number, lambda _, i: _is_mostly_kept(round_, i))
             running = self._running_sums[number] = self._create_running_sum(round_, stored)
         return running
 
     def _create_running_sum(self, round_: Round, stored: RoundSum | None) -> RunningSum:
-        """Start from `stored` if the round has kept most of its updates through a rollback."""
-        kept: Counter[Digest] = Counter()
-        if stored:
-            current = Counter(round_.list_update_digests())
-            kept = current & stored.update_digests
-        is_reusable = stored and 2 * kept.total() > stored.commit.update_count
         # The screens of a sampled round depend on its sum, so they need every update again.
         is_sampled = not is_fully_audited(self._store.ledger.state, round_)
         return RunningSum(
             self._store,
             round_,
-            stored if is_reusable else None,
+            stored,
             partial(self._add_batch, round_),
             keeps_payloads=is_sampled and self._will_screen(round_),
             builds_parity=self._will_write_parity(round_.round_number),
@@ -214,6 +251,8 @@ class RoundSums:
             and (held := self._states.get_newest())
             and held.round_number == number - 1
         ):
-            await self.leverages.measure_payloads(number, held, digests, payloads, stripe_sum)
+            await self.leverages.measure_payloads(
+                number, held.round_number, held.state, digests, payloads, stripe_sum
+            )
         else:
             await asyncio.to_thread(stripe_sum.add_payloads, payloads)

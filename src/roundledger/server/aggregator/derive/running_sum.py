@@ -89,9 +89,7 @@ class RunningSum:
     async def _obtain_sum(self) -> StripeSum:
         """Allocate late, when the previous round's sum has usually released its memory."""
         if self._sum is None:
-            stripe = self._stripe
-            create_sum = partial(StripeSum, stripe.recipe, stripe.index)
-            self._sum = await compute_by_size(stripe.weights_bytes, create_sum)
+            self._sum = await self._stripe.create_sum()
         return self._sum
 
     def _list_arrivals(self) -> Sequence[Digest]:

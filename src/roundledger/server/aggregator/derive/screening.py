@@ -3,6 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.audits.lifecycle import is_fully_audited
@@ -28,6 +31,8 @@ from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
+from roundledger.training.memory import allocate_array
+from roundledger.training.optimizer import Int16Array
 from roundledger.training.screens import (
     StatisticsCollector,
     StripeStatistics,
@@ -44,6 +49,11 @@ MEASURED_BYTES_PER_MS = 50_000
 # A member of stripe 0's group waits this long, times its rank, for an earlier one to screen.
 # All screeners ask the same members, which measure once, so an early takeover wastes little.
 TAKEOVER_DELAY_MS = 500
+
+
+class _Moments(NamedTuple):
+    round_number: int
+    second_moments: Int16Array
 
 
 class StatisticsProvider:
@@ -77,6 +87,19 @@ class StatisticsProvider:
             raise UnavailableError(f"stripe {self._store.stripe.index} has no state in memory")
         return min(cached, key=lambda held: abs(held.round_number - round_number))
 
+    async def _copy_moments(self, round_number: int) -> _Moments:
+        """A reference to a large stripe's state would make its next step copy all of it."""
+        stripe, moments = self._store.stripe, None
+        if stripe.holds_one_state:
+            moments = await stripe.allocate(
+                lambda: allocate_array(stripe.parameter_count, np.int16)
+            )
+        held = self._find_nearest_state(round_number)
+        if moments is None:
+            return _Moments(held.round_number, held.state.second_moments)
+        await asyncio.to_thread(np.copyto, moments, held.state.second_moments)
+        return _Moments(held.round_number, moments)
+
     async def _measure_round(self, request: StatisticsRequest) -> StatisticsReply:
         ledger = self._store.ledger
         await ledger.require_current(request.commit_index)
@@ -104,11 +127,13 @@ class StatisticsProvider:
             return known_rows
         rows: dict[int, bytes] = {}
         async with self._permits:
-            held = self._find_nearest_state(number - 1)
+            moments = await self._copy_moments(number - 1)
             async for indexes, payloads in self._store.iterate_payloads(commit):
                 batch = [digests[index] for index in indexes]
                 async with self._pacer.schedule_bulk_step():
-                    batch_rows = await cache.measure_payloads(number, held, batch, payloads)
+                    batch_rows = await cache.measure_payloads(
+                        number, moments.round_number, moments, batch, payloads
+                    )
                 rows.update(zip(indexes, batch_rows, strict=True))
         return [rows[index] for index in range(len(digests))]
 
@@ -121,12 +146,11 @@ class StatisticsProvider:
         ).seed
         async with self._permits:
             # The collector keeps a sum and optimizer moments in memory, so it starts only now.
+            await self._pacer.wait_for_distribution()
+            moments = await self._copy_moments(commit.round_number - 1)
             async with self._pacer.schedule_bulk_step():
-                collector = StatisticsCollector(
-                    *(stripe.recipe, stripe.index, await self._sums.load_sum(commit)),
-                    self._find_nearest_state(commit.round_number - 1).state,
-                    sketch_seed=seed,
-                )
+                stripe_sum = await self._sums.load_sum(commit)
+            collector = StatisticsCollector(stripe.recipe, stripe.index, stripe_sum, moments, seed)
             async for indexes, payloads in store.iterate_payloads(commit):
                 batch = [host_indexes[index] for index in indexes]
                 async with self._pacer.schedule_bulk_step():

@@ -1,15 +1,13 @@
 """Copies the head's state from the group, when that is faster than replaying up to it."""
 
-import asyncio
 from contextlib import nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ObjectRead
-from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
-from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.replies import RequestError
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
@@ -127,25 +125,11 @@ class StateTransfer:
 
     async def _download_state(self, name: str, commit: StripeCommit) -> StripeState:
         """Fill the state's own arrays, so that no part of it is in memory twice."""
-        draft = await asyncio.to_thread(self._states.allocate_draft)
+        await self._states.discard_states()
+        draft = await self._states.allocate_draft()
         for digest, target in zip(commit.state_digests, draft.to_buffers(), strict=True):
-            await self._download_part(name, commit.round_number, digest, target)
+            await self._peers.download_into(target, commit.round_number, digest, name)
         return draft.to_state(commit.state_digests)
-
-    async def _download_part(
-        self, name: str, round_number: int, digest: Digest, target: memoryview
-    ) -> None:
-        unfilled = target
-
-        async def copy_range(data: memoryview) -> None:
-            nonlocal unfilled
-            if len(data) > len(unfilled):
-                raise UnavailableError(f"digest={digest.hex()} has over {len(target)} bytes")
-            unfilled[: len(data)], unfilled = data, unfilled[len(data) :]
-
-        await self._peers.stream_ranges(FETCH_OBJECT, round_number, digest, name, copy_range)
-        if await asyncio.to_thread(hash_object, target) != digest:
-            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
 
     async def _estimate_missing_bytes(self, round_number: int) -> int:
         store, state = self._store, self._store.ledger.state

@@ -44,9 +44,9 @@ class Stepper:
         recipe = stripe.recipe.append_schedules(
             self._store.ledger.state.list_schedules(round_number)
         )
-        if draft.has_shared_arrays:
+        if draft.list_shared_arrays():
             self.copy_count += 1
-            await self._run_job(draft.copy_shared_arrays)
+            await stripe.allocate(draft.copy_shared_arrays)
         step_range, parameters = draft.start_step(recipe, stripe_sum), range(stripe.parameter_count)
         parts = await run_concurrently(
             self._run_job(partial(step_range, parameters[start : start + PART_PARAMETERS]))

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from roundledger.protocol.api.mirror import MirrorLocation, MirrorObject, WeightsLookup
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import MEBIBYTE, Record
+from roundledger.server.aggregator.memory_budget import scope_leases
 from roundledger.server.aggregator.mirror.bucket import MirrorBucket, ObjectName
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
@@ -81,10 +82,21 @@ class WeightsPublisher:
         part_count = count if count <= MAX_UNDIVIDED_PARAMETERS else PART_PARAMETERS
         commit = await self._store.load_commit(round_number)
 
+        async def obtain_values() -> Int32Array:
+            """Other work may evict them, so that it never waits for an upload."""
+            if not cached:
+                with scope_leases():
+                    cached.append(await self._weights.copy_weights(commit))
+                    if stripe.holds_one_state:
+                        stripe.memory.add_cached_array(stripe.index, cached[0], cached.clear)
+            return cached[0]
+
         async def publish_part(start: int) -> MirrorObject:
-            async with self._pacer.schedule_bulk_step():
-                part = values[start : start + part_count]
-                data, digest = await asyncio.to_thread(_encode_part, part)
+            async with part_lock:
+                part = (await obtain_values())[start : start + part_count]
+                async with self._pacer.schedule_bulk_step():
+                    data, digest = await asyncio.to_thread(_encode_part, part)
+                del part
             name = bucket.build_name(round_number, "part", digest)
             # Parts of equal weights have one name.
             if digest not in written_digests:
@@ -93,10 +105,14 @@ class WeightsPublisher:
             return MirrorObject(name.text, digest, len(data))
 
         written_digests: set[bytes] = set()
+        cached: list[Int32Array] = []
+        stripe, part_lock = self._store.stripe, asyncio.Lock()
         async with self._memory_lock:
             await self._pacer.wait_for_distribution()
-            values = await self._weights.copy_weights(commit)
-            parts = await map_objects(publish_part, range(0, count, part_count))
+            try:
+                parts = await map_objects(publish_part, range(0, count, part_count))
+            finally:
+                cached.clear()
         index = WeightsIndex(part_count, tuple(parts))
         name = bucket.build_name(round_number, "index", commit.result.weights)
         await bucket.write_object(name, encode_checked(index))

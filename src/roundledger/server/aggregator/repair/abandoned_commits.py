@@ -183,7 +183,7 @@ class AbandonedCommitRepairer:
             raise _IrreproducibleError
         is_kept = [header.body.slot.host_index in kept_hosts for header in reply.headers]
         final_sum = await self._find_final_sum(reply, is_kept)
-        stripe_sum = final_sum or await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
+        stripe_sum = final_sum or await stripe.create_sum()
         for digest in struck_digests:
             _, payload = parse_record(await store.read_struck(number, digest))
             await asyncio.to_thread(stripe_sum.add_payloads, [payload])

@@ -50,7 +50,7 @@ class BackupUploader:
     async def _upload_blocks(self, index: FinalIndex) -> list[ObjectInfo]:
         backups, commit = self._store.backups, index.commit
         await self._pacer.wait_for_distribution()
-        if await backups.find_sum(commit) is not None:
+        if await backups.is_intact(commit):
             return await self._remote.upload_blocks(commit, partial(backups.read_range, commit))
         read_range = await open_backup_content(self._store, index)
         return await self._remote.upload_blocks(commit, read_range)

@@ -95,7 +95,7 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
         # The scrubber verifies it from then on.
         is_held = await store.backups.has_backup(commit)
     else:
-        is_held = await store.backups.find_sum(commit) is not None
+        is_held = await store.backups.is_intact(commit)
     if is_held:
         return True
     store.catalog.apply_event(commit.round_number, RoundEvent.SUM_LOST)
@@ -194,8 +194,9 @@ async def back_up_stored_sum(
                 data = await sums.read_encoded(commit)
                 # Release 0.3.0 stored the plain form, and members compare their backups' bytes.
                 if data and not is_compact(data, store.stripe.parameter_count):
-                    stripe_sum = await asyncio.to_thread(verify_sum, store.stripe, commit, data)
+                    stripe_sum = await verify_sum(store.stripe, commit, data)
                     data = bytes(await asyncio.to_thread(encode_sum, stripe_sum))
+                    del stripe_sum
                 if data:
                     store.space.allocate_bytes(len(data), SpaceUse.OPTIONAL)
                     await store.backups.write_backup(commit, _open_bytes(data))
@@ -216,7 +217,7 @@ async def check_backup(store: StripeStore, random: Random, round_number: int) ->
         with suppress(DamagedRecordError):
             await wait_for_rate_limit(store.stripe, await store.backups.scan_records(commit))
             return
-    if not (has_backup and await store.backups.find_sum(commit)):
+    if not (has_backup and await store.backups.is_intact(commit)):
         store.catalog.apply_event(round_number, RoundEvent.SUM_LOST)
         # The repair of an irreparable round calls `ensure_backup`.
         is_irreparable = store.catalog.is_irreparable(round_number)
@@ -232,7 +233,7 @@ async def replace_backup(store: StripeStore, peers: PeerGroup, round_number: int
     async with store.history.lock_round(round_number):
         index = await store.history.read_index(round_number)
         commit, byte_count = index.commit, store.backups.estimate_bytes(index.commit)
-        if await store.backups.find_sum(commit):
+        if await store.backups.is_intact(commit):
             return
         # The rounds that were requested before this one may have taken the space.
         if not (await store.backups.has_backup(commit) or await _may_restore(store, commit)):

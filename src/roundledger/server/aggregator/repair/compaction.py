@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 from itertools import groupby
 
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
@@ -20,6 +21,7 @@ from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.running_parity import xor_payloads
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sum_builder import SumBuilder
 from roundledger.server.aggregator.stripe import StripeCommit, split_buffer
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError
 from roundledger.storage.disk import StorageError
@@ -30,7 +32,7 @@ from roundledger.training.aggregation import StripeSum
 # A read verifies whole records, so this bounds the extra bytes that a range costs.
 COMPACTED_RECORD_BYTES = 256 * 1024
 
-_AddBatch = Callable[[StripeSum, list[memoryview]], None]
+_AddBatch = Callable[[list[memoryview], StripeSum], None]
 
 
 class LostUpdatesError(UnavailableError):
@@ -53,8 +55,7 @@ async def write_compacted(
         # The sum does not show which copy was wrong, so each source comes first once.
         for attempt_index in range(1 + len(peers.peer_names)):
             with suppress(VerificationError):
-                async with store.sum_budget.reserve_sum(store.stripe):
-                    return await _attempt_compaction(store, peers, commit, attempt_index, name)
+                return await _attempt_compaction(store, peers, commit, attempt_index, name)
             store.wrong_value_count += 1
         raise VerificationError(
             f"no copy of the updates of round {commit.round_number} has its aggregate digest"
@@ -80,8 +81,7 @@ async def require_updates(
 
 async def collect_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> StripeSum:
     """Like `write_compacted`, but only return the verified sum."""
-    async with store.sum_budget.reserve_sum(store.stripe):
-        return await _Compaction(store, peers, commit, 0).add_updates()
+    return await _Compaction(store, peers, commit, 0).add_updates()
 
 
 async def _attempt_compaction(
@@ -131,7 +131,7 @@ class _Compaction:
         await asyncio.to_thread(disk.delete_file, name)
         with await asyncio.to_thread(SegmentFile, disk, name, create=True) as segment:
             await self._process_batches(
-                lambda total, payloads: extents.extend(self._append_batch(segment, total, payloads))
+                lambda payloads, total: extents.extend(self._append_batch(segment, total, payloads))
             )
             await asyncio.to_thread(segment.append, [build_trailer(self._commit)])
             await asyncio.to_thread(segment.sync)
@@ -140,7 +140,7 @@ class _Compaction:
     async def add_updates(self) -> StripeSum:
         add_payloads = self._store.stripe.add_unverified_payloads
         return await self._process_batches(
-            lambda total, payloads: add_payloads(total, b"".join(payloads))
+            lambda payloads, total: add_payloads(total, b"".join(payloads))
         )
 
     async def list_lost(self, update_indexes: list[int]) -> list[int]:
@@ -155,15 +155,16 @@ class _Compaction:
 
     async def _process_batches(self, add_batch: _AddBatch) -> StripeSum:
         """`add_batch` runs on a thread, and adds the payloads to the sum."""
-        stripe = self._store.stripe
-        self._sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
-        try:
-            await self._add_batches(add_batch)
-            return self._sum
-        finally:
-            del self._sum  # An error's traceback refers to this object, long after its permit.
+        with SumBuilder(self._store.stripe) as builder:
+            await self._add_batches(builder, add_batch)
+            digest = await asyncio.to_thread((await builder.obtain_sum()).compute_digest)
+            if digest != self._commit.result.aggregate:
+                raise VerificationError(
+                    f"these updates of round {self._commit.round_number} have another sum"
+                )
+            return await builder.obtain_sum()
 
-    async def _add_batches(self, add_batch: _AddBatch) -> None:
+    async def _add_batches(self, builder: SumBuilder, add_batch: _AddBatch) -> None:
         lost_indexes: list[int] = []
         for indexes in self._store.stripe.split_batches(range(self._commit.update_count)):
             payloads = await self._obtain_payloads(indexes)
@@ -171,15 +172,9 @@ class _Compaction:
                 await asyncio.to_thread(xor_payloads, self.parity, payloads.values())
             lost_indexes += [index for index in indexes if index not in payloads]
             if not lost_indexes:
-                await asyncio.to_thread(
-                    add_batch, self._sum, [payloads[index] for index in indexes]
-                )
+                await builder.add_batch(partial(add_batch, [payloads[index] for index in indexes]))
         if lost_indexes:
             raise self._outage or LostUpdatesError(lost_indexes)
-        if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
-            raise VerificationError(
-                f"these updates of round {self._commit.round_number} have another sum"
-            )
 
     def _append_batch(
         self, segment: SegmentFile, total: StripeSum, payloads: list[memoryview]

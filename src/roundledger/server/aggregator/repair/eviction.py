@@ -10,6 +10,7 @@ from typing import NamedTuple, NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.memory_budget import scope_leases
 from roundledger.server.aggregator.repair.backups import (
     has_intact_blocks,
     has_second_copy,
@@ -53,7 +54,7 @@ class BackupEvictor:
             await asyncio.sleep(EVICTION_INTERVAL_MS / 1000)
             required_bytes = store.space.count_required_bytes(EVICTION_MARGIN_ROUNDS)
             if store.space.free_bytes < required_bytes:
-                with suppress(*RECOVERABLE_ERRORS):
+                with suppress(*RECOVERABLE_ERRORS), scope_leases():
                     # `space.free_bytes` is also 0 after a failed measurement.
                     free_bytes = await asyncio.to_thread(store.disk.get_free_bytes)
                     await self._free_bytes(required_bytes - free_bytes)

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
@@ -61,6 +62,9 @@ from roundledger.storage.disk import DamagedRecordError, MissingFileError
 MAX_OVERHEAD_PERCENT = 10
 # Copying a small round is a chain of round trips and syncs, which these rounds overlap.
 MAX_CONCURRENT_ROUNDS = 8
+# Each round may hold an encoded sum, so a stripe has workers for this many bytes of weights.
+MAX_CONCURRENT_WEIGHTS_BYTES = 512 * MEBIBYTE
+MIN_CONCURRENT_ROUNDS = 2
 # Fewer failures to copy a round are normal while a member restarts.
 MIN_ATTEMPT_COUNT = 3
 
@@ -97,6 +101,7 @@ class FinalRoundRepairer:
         self.requested_rounds: set[int] = set()
         # When a failed round was last completed, or came closer to its re-execution.
         self.progress_ms = -math.inf
+        worker_count = MAX_CONCURRENT_WEIGHTS_BYTES // store.stripe.weights_bytes
         self.repair = Repair(
             RepairPriority.URGENT,
             self._list_rounds,
@@ -104,7 +109,7 @@ class FinalRoundRepairer:
             self._retries,
             self._rank_round,
             # A nearly full disk may have space for only one temporary file.
-            max_worker_count=MAX_CONCURRENT_ROUNDS,
+            max_worker_count=min(MAX_CONCURRENT_ROUNDS, max(MIN_CONCURRENT_ROUNDS, worker_count)),
             max_batch_count=MAX_CONCURRENT_ROUNDS,
             failure_pause_ms=store.stripe.settings.retry_interval_ms,
             get_min_retry_ms=self._get_min_retry_ms,
@@ -308,10 +313,9 @@ class FinalRoundRepairer:
         self, commit: StripeCommit, *, uses_backup: bool = False, needs_index: bool = False
     ) -> FinalIndex | None:
         store, peers = self._store, self._peers
-        async with store.sum_budget.reserve_sum(store.stripe):
-            stripe_sum = await store.backups.find_sum(commit) if uses_backup else None
-            stripe_sum = stripe_sum or await find_sum(store, peers, commit, needs_index=needs_index)
-            return await write_sum(store, commit, stripe_sum) if stripe_sum else None
+        stripe_sum = await store.backups.find_sum(commit) if uses_backup else None
+        stripe_sum = stripe_sum or await find_sum(store, peers, commit, needs_index=needs_index)
+        return await write_sum(store, commit, stripe_sum) if stripe_sum else None
 
     async def _find_remote_index(
         self, commit: StripeCommit, stored: FinalIndex | None, known: list[FinalIndex]

@@ -55,26 +55,24 @@ class FinalStateRepairer:
             await self._copy_snapshot()
         if states.get_final_snapshot_round() >= min_round or await self._store_sum(min_round):
             return
-        held = await states.load_nearest(self._store.ledger.state.final_round)
-        while held.round_number < min_round:
-            held = await self._deriver.rederive_round(held)
+        parents = [await states.load_nearest(self._store.ledger.state.final_round)]
+        while parents[0].round_number < min_round:
+            parents.append(await self._deriver.rederive_round(parents))
             if states.get_final_snapshot_round() >= min_round:
                 return  # The snapshot of the head has become final.
-        await states.store_snapshot(held)
+        await states.store_snapshot(parents[0])
 
     async def _store_sum(self, round_number: int) -> bool:
-        """A replay holds two more states, so a large stripe keeps a few sums, as its peers do."""
+        """A replay holds one more state, so a large stripe keeps a few sums, as its peers do."""
         store, stripe = self._store, self._store.stripe
         sum_count = round_number - self._states.get_final_snapshot_round()
         has_room = store.space.has_room(sum_count * stripe.weights_bytes, SpaceUse.OPTIONAL)
         if not (stripe.holds_one_state and sum_count <= MAX_AWAITING_SUM_COUNT and has_room):
             return False
         commit = await store.load_commit(round_number)
-        # Derivations need this permit, so it must not wait for the archive.
-        async with self._pacer.resum_permits:
-            if stripe_sum := await store.backups.find_sum(commit):
-                # Only the correction of a non-final round's sum needs the digests of its updates.
-                await self._states.sums.write_sum(RoundSum(commit, Counter(), stripe_sum))
+        if stripe_sum := await store.backups.find_sum(commit):
+            # Only the correction of a non-final round's sum needs the digests of its updates.
+            await self._states.sums.write_sum(RoundSum(commit, Counter(), stripe_sum))
         return stripe_sum is not None
 
     async def _copy_snapshot(self) -> None:

@@ -44,7 +44,7 @@ async def find_sum(
             raise NotFoundError(f"{name} has not pruned round {number}")
         data = await peers.download_ranges(GET_SUM, number, digest, name)
         try:
-            return await asyncio.to_thread(verify_sum, store.stripe, commit, data)
+            return await verify_sum(store.stripe, commit, data)
         except VerificationError as error:
             raise UnavailableError(str(error)) from error
 
@@ -72,7 +72,7 @@ async def find_sum(
 async def write_sum(store: StripeStore, commit: StripeCommit, stripe_sum: StripeSum) -> FinalIndex:
     """Write the round's sum file and return its index, or raise `VerificationError`."""
     data = await asyncio.to_thread(encode_sum, stripe_sum)
-    verify_data = partial(asyncio.to_thread, check_sum, store.stripe, commit, data)
+    verify_data = partial(check_sum, store.stripe, commit, data)
     return await _write_encoded_sum(store, commit, data, verify_data)
 
 

@@ -15,6 +15,7 @@ from heapq import nsmallest
 from typing import NoReturn
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms
+from roundledger.server.aggregator.memory_budget import scope_leases
 from roundledger.server.aggregator.tasks import (
     BACKGROUND_PAUSE_MS,
     LOGGED_FAILURE_COUNT,
@@ -169,7 +170,8 @@ class RepairQueue:
     async def _attempt_round(self, lane: _Lane, number: int) -> None:
         repair = lane.repair
         try:
-            await repair.repair_round(number)
+            with scope_leases():
+                await repair.repair_round(number)
         except BackoffError as error:
             self._log_failure(lane, error)
             lane.pause_listing(self._retry_interval_ms)

@@ -12,6 +12,7 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.server.aggregator.memory_budget import scope_leases
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.catalog import RoundState
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -62,11 +63,11 @@ class Scrubber:
             await asyncio.sleep(compute_pause_ms(self._store.stripe.settings, pass_ms) / 1000)
             start_ms = get_monotonic_ms()
             for check in medium.checks:
-                with suppress(*RECOVERABLE_ERRORS):
+                with suppress(*RECOVERABLE_ERRORS), scope_leases():
                     await check()
             for round_number in self._iterate_rounds() if medium.round_checks else ():
                 for check_round in medium.round_checks:
-                    with suppress(*RECOVERABLE_ERRORS):
+                    with suppress(*RECOVERABLE_ERRORS), scope_leases():
                         await check_round(round_number)
             pass_ms = get_monotonic_ms() - start_ms
 

@@ -27,11 +27,10 @@ from roundledger.server.aggregator.serve.snapshot_pins import (
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Label, parse_record
-from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.storage.disk import DamagedRecordError
+from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.storage.framing import compute_checksum
-from roundledger.training.aggregation import StripeState
 
 
 class GroupHandler:
@@ -39,8 +38,9 @@ class GroupHandler:
         self._states = states
         self._store = store
         self._weights = weights
-        self._pins: dict[StripeState, asyncio.TimerHandle] = {}
+        self._pins: dict[HeldState, asyncio.TimerHandle] = {}
         self._snapshot_pins = SnapshotPins(store, states)
+        states.release_callbacks.append(self._move_pins_to_disk)
 
     async def get_updates(self, request: FetchRequest) -> FetchReply:
         store, number, digests = self._store, request.round_number, request.update_digests
@@ -62,14 +62,13 @@ class GroupHandler:
         if reply := await self._snapshot_pins.read_range(request):
             return reply
         digest = request.digest
-        for state in (*self._pins, *(held.state for held in self._weights.list_states())):
-            digests = state.weights_digest, state.optimizer_digest
-            if digest in digests:
-                reply = select_range(request, state.to_buffers()[digests.index(digest)])
-                self._unpin_state(state)
+        for held in (*self._pins, *self._weights.list_states()):
+            if digest in (digests := held.commit.state_digests):
+                reply = select_range(request, held.state.to_buffers()[digests.index(digest)])
+                self._unpin_state(held)
                 is_last_range = request.offset + len(reply.data) == reply.total_bytes
-                if not (is_last_range and digest == state.optimizer_digest):
-                    self._pin_state(state)
+                if not (is_last_range and digest == held.commit.result.optimizer):
+                    self._pin_state(held)
                 return reply
         try:
             return select_range(request, await self._store.load_delta(request.round_number, digest))
@@ -106,8 +105,8 @@ class GroupHandler:
         numbers = range(max(request.min_round, snapshot_round + 1), final_round + 1)
         if cached := [held for held in states.list_cached() if held.round_number in numbers]:
             number, state = cached[-1].round_number, cached[-1].state
-            self._unpin_state(state)
-            self._pin_state(state)
+            self._unpin_state(cached[-1])
+            self._pin_state(cached[-1])
             checksums = await asyncio.to_thread(
                 lambda: tuple(compute_checksum([part]) for part in state.to_buffers())
             )
@@ -119,12 +118,20 @@ class GroupHandler:
                     return FinalStateReply(RoundNumber(snapshot_round), checksums)
         raise NotFoundError(f"no state of a final round from {request.min_round} on is stored")
 
-    def _pin_state(self, state: StripeState) -> None:
+    async def _move_pins_to_disk(self) -> None:
+        """A state that does not fit on the disk stays pinned, so that its copy still ends."""
+        for held in list(self._pins):
+            with suppress(StorageError):
+                if not self._store.ledger.is_abandoned(held.commit):
+                    await self._snapshot_pins.pin_state(held)
+                self._unpin_state(held)
+
+    def _pin_state(self, held: HeldState) -> None:
         if len(self._pins) == MAX_PINNED_STATES:
             self._unpin_state(next(iter(self._pins)))
         loop = asyncio.get_running_loop()
-        self._pins[state] = loop.call_later(PIN_TIMEOUT_MS / 1000, self._unpin_state, state)
+        self._pins[held] = loop.call_later(PIN_TIMEOUT_MS / 1000, self._unpin_state, held)
 
-    def _unpin_state(self, state: StripeState) -> None:
-        if timer := self._pins.pop(state, None):
+    def _unpin_state(self, held: HeldState) -> None:
+        if timer := self._pins.pop(held, None):
             timer.cancel()

@@ -8,6 +8,8 @@ import asyncio
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 
+import numpy as np
+
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import InProgressError, NotFoundError, UnavailableError
@@ -15,13 +17,13 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.store.weights_store import RoundWeights, WeightsStore
+from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.caching import SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.memory import copy_array
+from roundledger.training.memory import allocate_array
 
 # This applies to the whole process, and leaves worker threads free for the open round.
 MAX_CONCURRENT_AUDIT_REBUILDS = 2
@@ -172,11 +174,9 @@ class WeightsBuilder:
     async def _rebuild_old(self, commit: StripeCommit) -> Int32Array:
         async with self._permits.history.lock:
             end_ms = get_monotonic_ms() + MAX_EVICTION_DELAY_MS
-            while evicted := self._weights.find_next_evicted():
-                delay_ms = (
-                    min(end_ms, evicted.last_range_ms + DOWNLOAD_IDLE_MS) - get_monotonic_ms()
-                )
-                if delay_ms <= 0:
+            while True:
+                idle_ms = self._weights.get_eviction_range_ms() + DOWNLOAD_IDLE_MS
+                if (delay_ms := min(end_ms, idle_ms) - get_monotonic_ms()) <= 0:
                     break
                 await asyncio.sleep(min(delay_ms, EVICTION_POLL_MS) / 1000)
             async with self._permits.history.limit_duty_cycle():
@@ -193,6 +193,7 @@ class WeightsBuilder:
                 await self._apply_delta(values, store.stripe.extract_commit(abandoned), sign=1)
             if await asyncio.to_thread(hash_weights, values) == commit.result.weights:
                 return values
+            del values
         if epoch == store.ledger.state.epoch:  # Then the walk may have started from wrong weights.
             await self._states.verify_cached_states()
             await self._weights.verify_cached_weights()
@@ -200,40 +201,39 @@ class WeightsBuilder:
 
     async def _walk_lineage(self, round_number: int) -> Int32Array:
         """Return a new array with the weights of a round of the current lineage."""
-        store, start = self._store, await self._load_nearest(round_number)
-        start_round = start.commit.round_number
-        values = await asyncio.to_thread(copy_array, start.values)
-        del start  # The next step would have to copy a state that it refers to.
+        store, (start_round, values) = self._store, await self._copy_nearest(round_number)
         for number in range(start_round + 1, round_number + 1):
             await self._apply_delta(values, await store.load_commit(number), sign=1)
         for number in range(start_round, round_number, -1):
             await self._apply_delta(values, await store.load_commit(number), sign=-1)
         return values
 
-    async def _load_nearest(self, round_number: int) -> RoundWeights:
-        store = self._store
+    async def _copy_nearest(self, round_number: int) -> tuple[int, Int32Array]:
+        """Return the round of the nearest weights, and a new array with them."""
+        store, count = self._store, self._store.stripe.parameter_count
+        # The wait for memory comes first, because a step would copy a state that this refers to.
+        values = await store.stripe.allocate(lambda: allocate_array(count, np.int32))
         await self._deriver.wait_for_state(MAX_REPLY_DELAY_MS)
         cached = {
-            start.commit.round_number: start
-            for start in (
-                *self._weights.list_cached(),
-                *(
-                    RoundWeights(held.commit, held.state.weights)
-                    for held in self._states.list_cached()
-                ),
+            commit.round_number: weights
+            for commit, weights in (
+                *((item.commit, item.values) for item in self._weights.list_cached()),
+                *((held.commit, held.state.weights) for held in self._states.list_cached()),
             )
-            if not store.ledger.is_abandoned(start.commit)
+            if not store.ledger.is_abandoned(commit)
         }
         snapshot_rounds = (key.round_number for key in self._states.list_snapshots())
         candidates = *cached, *self._weights.stored_rounds, *snapshot_rounds, 0
         nearest = min(candidates, key=lambda number: abs(number - round_number))
-        if nearest in cached:
-            return cached[nearest]
-        commit = await store.load_commit(nearest)
-        if (values := await self._weights.load_file(commit)) is not None:
-            return RoundWeights(commit, values)
-        held = await self._states.load_nearest(nearest)
-        return RoundWeights(held.commit, held.state.weights)
+        source = cached.get(nearest)
+        del cached
+        if source is not None:
+            await asyncio.to_thread(np.copyto, values, source)
+            return nearest, values
+        del values
+        if (stored := await self._weights.load_file(await store.load_commit(nearest))) is not None:
+            return nearest, stored
+        return await self._states.load_weights(nearest)
 
     async def _apply_delta(self, values: Int32Array, commit: StripeCommit, sign: int) -> None:
         delta = await self._store.load_delta(commit.round_number, commit.result.delta)

@@ -1,6 +1,5 @@
 """The objects of one stripe's rounds in the archive: blocks of updates, and result files."""
 
-import asyncio
 from contextlib import suppress
 from functools import partial
 
@@ -199,7 +198,7 @@ class ArchivedRounds:
             data = await self.read_content(
                 index, 0, index.count_content_bytes(stripe.payload_bytes)
             )
-            return await asyncio.to_thread(verify_sum, stripe, commit, data)
+            return await verify_sum(stripe, commit, data)
         return await sum_verified_updates(stripe, commit, partial(self.read_content, index))
 
     async def read_verified(

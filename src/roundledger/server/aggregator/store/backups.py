@@ -20,7 +20,7 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.evictable_files import EvictableFiles
 from roundledger.server.aggregator.store.history_store import (
     KEPT_UPDATE_SUFFIX,
-    HistoryStore,
+    FinalRoundStore,
     build_trailer,
 )
 from roundledger.server.aggregator.store.verified import check_sum, sum_verified_updates, verify_sum
@@ -49,7 +49,7 @@ RangeReader = Callable[[int, int], Awaitable[ByteRange]]
 
 class BackupStore:
     def __init__(
-        self, stripe: Stripe, ledger: LedgerView, disk: Disk, history: HistoryStore
+        self, stripe: Stripe, ledger: LedgerView, disk: Disk, history: FinalRoundStore
     ) -> None:
         self._stripe = stripe
         self._ledger = ledger
@@ -123,18 +123,27 @@ class BackupStore:
         """Return the round's verified sum, if its backup is intact."""
         if await self.has_backup(commit):
             with suppress(DamagedRecordError, VerificationError):
-                return await self.verify_content(commit, partial(self.read_range, commit))
+                read_range = partial(self.read_range, commit)
+                return await self._verify_bytes(commit, read_range, verify_sum)
         return None
 
-    async def verify_content(self, commit: StripeCommit, read_range: RangeReader) -> StripeSum:
-        """Return the sum that a backup's bytes give, or raise `VerificationError`."""
-        return await self._verify_bytes(commit, read_range, verify_sum)
+    async def is_intact(self, commit: StripeCommit) -> bool:
+        """Like `find_sum`, without the memory of a sum unless the backup holds updates."""
+        if await self.has_backup(commit):
+            with suppress(DamagedRecordError, VerificationError):
+                await self.verify_content(commit, partial(self.read_range, commit))
+                return True
+        return False
+
+    async def verify_content(self, commit: StripeCommit, read_range: RangeReader) -> None:
+        """Raise `VerificationError` unless a backup's bytes give the commit's sum."""
+        await self._verify_bytes(commit, read_range, check_sum)
 
     async def _verify_bytes(
         self,
         commit: StripeCommit,
         read_range: RangeReader,
-        verify_encoded: Callable[[Stripe, StripeCommit, Buffer], ResultT],
+        verify_encoded: Callable[[Stripe, StripeCommit, Buffer], Awaitable[ResultT]],
     ) -> StripeSum | ResultT:
         async def read_bytes(start: int, stop: int) -> memoryview:
             return (await read_range(start, stop)).data
@@ -144,7 +153,7 @@ class BackupStore:
             if len(await read_bytes(max(0, size - 1), size + 1)) == min(1, size):
                 return await sum_verified_updates(self._stripe, commit, read_bytes)
         data = await read_bytes(0, MAX_INTEGER)
-        return await asyncio.to_thread(verify_encoded, self._stripe, commit, data)
+        return await verify_encoded(self._stripe, commit, data)
 
     async def write_backup(self, commit: StripeCommit, read_range: RangeReader) -> None:
         """Raise `VerificationError` unless the written bytes give the commit's sum."""
@@ -161,7 +170,7 @@ class BackupStore:
                     if not records or start + MAX_TRANSFER_BYTES >= part.total_bytes:
                         break
                 await asyncio.to_thread(segment.sync)
-            await self._verify_bytes(commit, self._open_reader(temporary_name, commit), check_sum)
+            await self.verify_content(commit, self._open_reader(temporary_name, commit))
             await asyncio.to_thread(disk.rename_file, temporary_name, name)
         except RECOVERABLE_ERRORS:
             await asyncio.to_thread(disk.delete_file, temporary_name)

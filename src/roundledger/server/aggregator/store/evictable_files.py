@@ -5,13 +5,13 @@ import re
 from collections.abc import AsyncGenerator
 from contextlib import suppress
 
-from roundledger.server.aggregator.store.history_store import ROUNDS_PER_DIRECTORY, HistoryStore
+from roundledger.server.aggregator.store.history_store import ROUNDS_PER_DIRECTORY, FinalRoundStore
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX
 
 
 class EvictableFiles:
-    def __init__(self, disk: Disk, history: HistoryStore, suffix_pattern: str) -> None:
+    def __init__(self, disk: Disk, history: FinalRoundStore, suffix_pattern: str) -> None:
         self._disk = disk
         self._history = history
         self._name_pattern = re.compile(

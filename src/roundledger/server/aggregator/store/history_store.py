@@ -92,7 +92,7 @@ def _verify_label(record: Buffer, round_number: int, digest: Digest | None) -> N
     raise _ForeignRecordError(f"an upload record is not one of round {round_number}")
 
 
-class HistoryStore:
+class FinalRoundStore:
     def __init__(
         self,
         disk: Disk,

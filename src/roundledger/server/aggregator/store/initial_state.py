@@ -4,16 +4,18 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from roundledger.protocol.api.stripes import GET_OPTIMIZER, GET_WEIGHTS, ByteRange, ObjectRead
-from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.rpc import Endpoint
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.storage.local_files import read_file
+from roundledger.storage.segment import STREAM_BLOCK_BYTES
 from roundledger.training.aggregation import StripeState, count_optimizer_bytes, deserialize_weights
-from roundledger.training.codecs.base import Int32Array
+from roundledger.training.codecs.base import ByteArray, Int32Array
+from roundledger.training.memory import allocate_array
 
 
 class InitialFile(NamedTuple):
@@ -39,7 +41,9 @@ class InitialStateFiles:
         self.damaged_paths: set[Path] = set()
 
     def __call__(self, stripe_index: int) -> Int32Array | StripeState:
-        weights, *optimizer = map(self.read_verified, self.list_files(stripe_index))
+        weights, *optimizer = (
+            self._read_array(item).data for item in self.list_files(stripe_index)
+        )
         if optimizer:
             return StripeState.from_buffers(weights, *optimizer)
         return deserialize_weights(weights)
@@ -57,13 +61,25 @@ class InitialStateFiles:
             )
         return files
 
-    def read_verified(self, file: InitialFile) -> bytes:
+    def _read_array(self, file: InitialFile) -> ByteArray:
+        self.verify_file(file, array := allocate_array(file.byte_count, np.uint8))
+        return array
+
+    def verify_file(self, file: InitialFile, target: ByteArray | None = None) -> None:
+        """Copy the content to `target`, if there is one. Raise `DamagedRecordError`."""
+        hasher = create_hasher("object")
+        message = f"{file.path} does not match the manifest's initial checkpoint"
         try:
-            if hash_object(data := read_file(file.path, file.byte_count)) == file.digest:
-                self.damaged_paths.discard(file.path)
-                return data
-            message = f"{file.path} does not match the manifest's initial checkpoint"
-        except ConfigurationError as error:
-            message = str(error)
+            with file.path.open("rb") as source:
+                for start in range(0, file.byte_count, STREAM_BLOCK_BYTES):
+                    block = source.read(min(STREAM_BLOCK_BYTES, file.byte_count - start))
+                    hasher.update(block)
+                    if target is not None:
+                        target.data[start : start + len(block)] = block
+                if hasher.digest() == file.digest and not source.read(1):
+                    self.damaged_paths.discard(file.path)
+                    return
+        except OSError as error:
+            message = f"cannot read {file.path}: {error.strerror}"
         self.damaged_paths.add(file.path)
         raise DamagedRecordError(message)

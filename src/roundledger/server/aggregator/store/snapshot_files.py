@@ -16,7 +16,7 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
 
 
-def _copy_block(target: memoryview, start: int, block: bytes) -> None:
+def copy_block(target: memoryview, start: int, block: bytes) -> None:
     target[start : start + len(block)] = block
 
 
@@ -53,7 +53,7 @@ class SnapshotFile:
     def read_state(self, targets: Sequence[memoryview | None]) -> StripeCommit:
         """Fill the weights and the optimizer state, unless None. This checks only the checksums."""
         return self._stream_parts(
-            [None if target is None else partial(_copy_block, target) for target in targets]
+            [None if target is None else partial(copy_block, target) for target in targets]
         )
 
     def open_parts(self) -> SnapshotParts:

@@ -6,6 +6,7 @@ it. The other is of a non-final round, and replaces the first when that round be
 
 import asyncio
 import re
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -15,8 +16,10 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.memory_budget import POLL_INTERVAL_MS
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT
+from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
@@ -28,16 +31,21 @@ from roundledger.training.aggregation import (
     StateDraft,
     StripeState,
     build_initial_state,
-    create_owned_state,
+    hash_weights,
+    serialize_weights,
 )
+from roundledger.training.codecs.base import Int32Array
 from roundledger.training.memory import allocate_array
 
 # A snapshot is due when replay would cover this many rounds, or read this multiple of its size.
 SNAPSHOT_INTERVAL_ROUNDS = 32
 SNAPSHOT_REPLAY_RATIO = 2
 MAX_UNSCRUBBED_ROUNDS = 2
-# A step waits this long for a snapshot that reads its state, and then works on a copy.
-SNAPSHOT_WAIT_ROUND_FRACTION = 1 / 20
+# A step waits this long for a snapshot that reads its state, or for any reader while the memory
+# budget has no room, and then works on a copy.
+READER_WAIT_ROUND_FRACTION = 1 / 20
+# With room, it waits for as long as that copy would take at this rate.
+COPIED_BYTES_PER_MS = 2_000_000
 _SNAPSHOT_NAME = re.compile(r"([0-9]+)-([0-9]+)\.state")
 
 
@@ -62,6 +70,10 @@ class SnapshotKey(NamedTuple):
     seal_index: int
 
 
+def _get_weights(initial: Int32Array | StripeState) -> Int32Array:
+    return initial.weights if isinstance(initial, StripeState) else initial
+
+
 class StateStore:
     def __init__(
         self,
@@ -82,6 +94,8 @@ class StateStore:
         self._snapshots: set[SnapshotKey] = set()
         self._write_lock = asyncio.Lock()
         self.sums = SumStore(store)
+        # Each drops its references to states, which a large stripe is about to change or replace.
+        self.release_callbacks: list[Callable[[], Awaitable[None]]] = []
 
     def count_reserved_bytes(self) -> int:
         """Return the size of the snapshots that have yet to be written."""
@@ -137,12 +151,20 @@ class StateStore:
             self._abandoned, self._added_ms = None, get_monotonic_ms()
         self._store.changes.notify()
 
-    def allocate_draft(self) -> StateDraft:
+    async def allocate_draft(self) -> StateDraft:
         stripe = self._stripe
-        return StateDraft(
-            allocate_array(stripe.parameter_count, np.int32),
-            allocate_array(stripe.state_bytes - stripe.weights_bytes, np.uint8),
+        optimizer_bytes = stripe.state_bytes - stripe.weights_bytes
+        return await stripe.allocate(
+            lambda: StateDraft(self._allocate_weights(), allocate_array(optimizer_bytes, np.uint8))
         )
+
+    async def discard_states(self) -> None:
+        """Free a large stripe's state, before another is loaded or copied in its place."""
+        if self._stripe.holds_one_state and all(
+            self.can_rebuild(held.round_number) for held in self.list_cached()
+        ):
+            self._cached, self._abandoned = [], None
+            await self._release_states()
 
     async def prepare_step(self) -> None:
         """Let the next step take a large stripe's newest state, instead of copying it.
@@ -154,19 +176,39 @@ class StateStore:
         if not self.can_rebuild(newest.round_number):
             with suppress(StorageError):
                 await self.store_snapshot(newest)
-        timeout_ms = SNAPSHOT_WAIT_ROUND_FRACTION * self._store.ledger.state.policy.round_ms
+        timeout_ms = READER_WAIT_ROUND_FRACTION * self._store.ledger.state.policy.round_ms
         await self._store.changes.wait_until(lambda: not self._write_lock.locked(), int(timeout_ms))
 
-    def take_newest(self) -> StateDraft:
+    async def take_newest(self) -> StateDraft:
         """Return a draft of the newest state. If that saves a copy, remove the state from memory.
 
         The disk must then be able to rebuild it, in case the next round is never committed.
         """
-        cached = self.list_cached()
-        create_draft = cached[-1].state.create_draft
-        if self._stripe.holds_one_state and self.can_rebuild(cached[-1].round_number):
-            self._cached = cached = []
-        return create_draft()
+        create_draft = self.list_cached()[-1].state.create_draft
+        if not (self._stripe.holds_one_state and self.can_rebuild(self._cached[-1].round_number)):
+            return create_draft()
+        self._cached = []
+        return await self.reclaim_draft(create_draft)
+
+    async def reclaim_draft(self, create_draft: Callable[[], StateDraft]) -> StateDraft:
+        """Wait briefly for the readers of a state that no cache holds, which saves its copy."""
+        await self._release_states()
+        stripe, start_ms = self._stripe, get_monotonic_ms()
+        max_wait_ms = READER_WAIT_ROUND_FRACTION * self._store.ledger.state.policy.round_ms
+        while shared_count := len(create_draft().list_shared_arrays()):
+            has_room = stripe.memory.count_free_arrays() >= shared_count
+            copy_ms = shared_count * stripe.weights_bytes // COPIED_BYTES_PER_MS
+            if get_monotonic_ms() - start_ms >= (copy_ms if has_room else max_wait_ms):
+                break
+            await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+        draft = create_draft()
+        for array in draft.list_shared_arrays():  # Its readers keep it, so nothing can evict it.
+            stripe.memory.add_cached_array(stripe.index, array, lambda: None)
+        return draft
+
+    async def _release_states(self) -> None:
+        for release_states in self.release_callbacks:
+            await release_states()
 
     async def rewind_abandoned(self) -> tuple[StripeCommit, StateDraft] | None:
         """Return the newest snapshot's state, unverified, in the memory of an abandoned state.
@@ -179,8 +221,9 @@ class StateStore:
             return None
         commit, create_draft = self._abandoned.commit, self._abandoned.state.create_draft
         self._abandoned = None
-        draft = create_draft()
-        await asyncio.to_thread(draft.copy_shared_arrays)
+        draft = await self.reclaim_draft(create_draft)
+        del create_draft  # It would keep the arrays that are copied.
+        await self._stripe.allocate(draft.copy_shared_arrays)
         branch = list(map(self._stripe.extract_commit, store.ledger.list_abandoned_branch(commit)))
         numbers = range(keys[-1].round_number + 1, commit.round_number - len(branch) + 1)
         commits = [await store.load_commit(number) for number in numbers] + branch
@@ -250,12 +293,40 @@ class StateStore:
         for key in reversed(self.list_snapshots()):
             if key.round_number <= max_round and (held := await self.load_snapshot(key)):
                 return held
-        return await asyncio.to_thread(self._create_initial_state)
+        commit = self._stripe.extract_commit(None)
+        draft = await self._stripe.allocate(self._create_initial_draft)
+        return HeldState(commit, draft.to_state(commit.state_digests))
+
+    async def load_weights(self, max_round: int) -> tuple[int, Int32Array]:
+        """Return the round and the verified weights of the latest snapshot up to `max_round`.
+
+        They are in a new array. The initial weights count as a snapshot of round 0.
+        """
+        stripe, source = self._stripe, self._load_initial_weights
+        weights = await stripe.allocate(self._allocate_weights)
+        for key in reversed(self.list_snapshots()):
+            if key.round_number <= max_round:
+                with suppress(DamagedRecordError):
+                    targets = serialize_weights(weights), None
+                    commit = await asyncio.to_thread(self.get_file(key).read_state, targets)
+                    digest = await asyncio.to_thread(hash_weights, weights)
+                    if digest == commit.result.weights and await self._matches_ledger(commit):
+                        return key.round_number, weights
+                await self._discard_damaged(key)
+        if isinstance(source, InitialStateFiles):
+            file = source.list_files(stripe.index)[0]
+            await asyncio.to_thread(source.verify_file, file, weights.view(np.uint8))
+        else:  # A program may keep the array that it returns.
+            async with stripe.memory.reserve_second_sum(stripe.index):
+                await asyncio.to_thread(
+                    lambda: np.copyto(weights, _get_weights(source(stripe.index)))
+                )
+        return 0, weights
 
     async def load_snapshot(self, key: SnapshotKey) -> HeldState | None:
         """Return a verified snapshot. A damaged one is deleted, and None is returned."""
         with suppress(DamagedRecordError):
-            held = await asyncio.to_thread(self._read_snapshot, key)
+            held = await asyncio.to_thread(self._read_snapshot, key, await self.allocate_draft())
             if held.matches_commit() and await self._matches_ledger(held.commit):
                 return held
         await self._discard_damaged(key)
@@ -339,21 +410,24 @@ class StateStore:
         self._snapshots.discard(key)
         await asyncio.to_thread(self._store.disk.delete_file, self.get_file(key).name)
 
-    def _read_snapshot(self, key: SnapshotKey) -> HeldState:
-        draft = self.allocate_draft()
+    def _allocate_weights(self) -> Int32Array:
+        return allocate_array(self._stripe.parameter_count, np.int32)
+
+    def _read_snapshot(self, key: SnapshotKey, draft: StateDraft) -> HeldState:
         commit = self.get_file(key).read_state(draft.to_buffers())
         return HeldState(commit, draft.to_state())
 
-    def _create_initial_state(self) -> HeldState:
-        stripe = self._stripe
-        state = create_owned_state(
-            lambda: build_initial_state(stripe.recipe, self._load_initial_weights(stripe.index))
-        )
-        held = HeldState(stripe.extract_commit(None), state)
-        if not held.matches_commit():
+    def _create_initial_draft(self) -> StateDraft:
+        stripe, expected = self._stripe, self._stripe.extract_commit(None)
+        state = build_initial_state(stripe.recipe, self._load_initial_weights(stripe.index))
+        if not HeldState(expected, state).matches_commit():
             raise ConfigurationError(
                 f"the initial weights of stripe {stripe.index} have digest "
                 f"{state.weights_digest.hex()}, but the manifest names "
-                f"{held.commit.result.weights.hex()}"
+                f"{expected.result.weights.hex()}"
             )
-        return held
+        create_draft = state.create_draft
+        del state
+        draft = create_draft()
+        del create_draft  # Each borrowed array is then freed as soon as it is copied.
+        return draft.copy_shared_arrays()

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from roundledger.ledger.state import Round
@@ -11,7 +12,6 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
@@ -22,13 +22,13 @@ from roundledger.server.aggregator.store.catalog import (
 )
 from roundledger.server.aggregator.store.changes import StripeChanges, compute_routine_delay_ms
 from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
-from roundledger.server.aggregator.store.history_store import HistoryStore
+from roundledger.server.aggregator.store.history_store import FinalRoundStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
 from roundledger.server.aggregator.store.remote_backups import RemoteBackups
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
-from roundledger.server.aggregator.store.sum_budget import SumBudget
+from roundledger.server.aggregator.store.sum_builder import SumBuilder
 from roundledger.server.aggregator.store.verified import (
     matches_digest,
     select_verified_updates,
@@ -57,18 +57,16 @@ class StripeStore:
         space: DiskSpace,
         archive: ArchiveClient | None,
         backup_archive: ArchiveClient | None,
-        sum_budget: SumBudget,
     ) -> None:
         self.stripe = stripe
         self.ledger = ledger
         self.disk = disk
         self.space = space
-        self.sum_budget = sum_budget
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = StripeChanges(lambda: compute_routine_delay_ms(ledger.state))
         self.catalog = RoundCatalog(self.changes.notify)
         min_recent_count = max(
-            MIN_RECENT_BATCH_COUNT * stripe.batch_count, 2 * stripe.sum_batch_count
+            MIN_RECENT_BATCH_COUNT * stripe.batch_count, 5 * stripe.sum_batch_count // 4
         )
         self.rounds = RoundStore(
             disk,
@@ -78,7 +76,7 @@ class StripeStore:
             self.record_damage,
         )
         self.archive = ArchivedRounds(archive, ledger.state.run_id, stripe) if archive else None
-        self.history = HistoryStore(
+        self.history = FinalRoundStore(
             disk, stripe, self.archive, self.record_damage, self.list_update_digests
         )
         self.backups = BackupStore(stripe, ledger, disk, self.history)
@@ -272,19 +270,16 @@ class StripeStore:
             index, 0, index.count_content_bytes(self.stripe.payload_bytes)
         )
         try:
-            return await asyncio.to_thread(verify_sum, self.stripe, index.commit, data)
+            return await verify_sum(self.stripe, index.commit, data)
         except VerificationError as error:
             self.record_damage(index.commit.round_number)
             raise DamagedRecordError(str(error)) from error
 
     async def compute_sum(self, commit: StripeCommit) -> StripeSum:
-        """Other callers than bulk repairs hold `BulkPacer.resum_permits`, or derive the head."""
-        is_bulk = call_priority.get() is Priority.BULK
-        async with self.sum_budget.reserve_sum(self.stripe) if is_bulk else nullcontext():
-            stripe_sum = await asyncio.to_thread(StripeSum, self.stripe.recipe, self.stripe.index)
+        with SumBuilder(self.stripe) as builder:
             async for _, payloads in self.iterate_payloads(commit):
-                await asyncio.to_thread(stripe_sum.add_payloads, payloads)
-        return stripe_sum
+                await builder.add_batch(partial(StripeSum.add_payloads, payloads=payloads))
+            return await builder.obtain_sum()
 
     async def iterate_payloads(
         self, commit: StripeCommit

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
@@ -78,12 +78,24 @@ class SumStore:
             self.seal_indexes[commit.round_number] = commit.seal_index
         store.changes.notify()
 
-    async def load_sum(self, round_number: int) -> RoundSum | None:
-        """Return a round's sum. A damaged one is deleted, and None is returned.
+    async def load_sum(
+        self, round_number: int, is_useful: Callable[[StripeCommit, Counter[Digest]], bool]
+    ) -> RoundSum | None:
+        """Return a round's sum, if its commit and updates are useful. A damaged one is deleted.
 
         Its digest is not checked, because a derivation's result is compared with the group's.
         """
-        return await self._read_intact(round_number, self._read_file)
+        stripe = self._store.stripe
+
+        async def read_sum(name: str) -> RoundSum | None:
+            label, data = await self._read_records(name)
+            if not is_useful(label.commit, digests := Counter(label.update_digests)):
+                return None
+            arguments = stripe.recipe, stripe.index, data, label.commit.update_count
+            stripe_sum = await stripe.allocate(lambda: decode_sum(*arguments))
+            return RoundSum(label.commit, digests, stripe_sum)
+
+        return await self._read_intact(round_number, read_sum)
 
     async def check_sum(self, round_number: int) -> None:
         """Delete a sum whose checksum fails. The updates or the backup replace a wrong one."""
@@ -117,12 +129,12 @@ class SumStore:
             await asyncio.to_thread(self._store.disk.delete_file, name)
 
     async def _read_intact(
-        self, round_number: int, read_file: Callable[[str], ResultT]
+        self, round_number: int, read_file: Callable[[str], Awaitable[ResultT]]
     ) -> ResultT | None:
         if (seal_index := self.seal_indexes.get(round_number)) is None:
             return None
         with suppress(StorageError, DecodingError):
-            return await asyncio.to_thread(read_file, self._format_name(round_number, seal_index))
+            return await read_file(self._format_name(round_number, seal_index))
         if self.seal_indexes.get(round_number) == seal_index:
             self._store.damage_count += 1
             self._store.catalog.record_gap(round_number)
@@ -132,14 +144,12 @@ class SumStore:
     def _format_name(self, round_number: int, seal_index: int) -> str:
         return f"{self._directory}/{round_number:010}-{seal_index}.sum"
 
-    def _read_records(self, name: str) -> tuple[_SumLabel, bytes]:
+    async def _read_records(self, name: str) -> tuple[_SumLabel, bytes]:
+        return await asyncio.to_thread(self._scan_records, name)
+
+    def _scan_records(self, name: str) -> tuple[_SumLabel, bytes]:
         with SegmentFile(self._store.disk, name, is_cached=False) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(encoded_label), bytes(data)]:
                     return decode_stored(encoded_label, _SumLabel), data
         raise DamagedRecordError(f"{name} is damaged")
-
-    def _read_file(self, name: str) -> RoundSum:
-        stripe, (label, data) = self._store.stripe, self._read_records(name)
-        stripe_sum = decode_sum(stripe.recipe, stripe.index, data, label.commit.update_count)
-        return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)

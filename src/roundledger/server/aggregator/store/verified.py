@@ -8,6 +8,7 @@ is checked are refused, and bytes that change later fail the checksum when they 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from roundledger.concurrency import compute_by_size
@@ -22,6 +23,7 @@ from roundledger.server.aggregator.store.records import (
     build_object,
     parse_record,
 )
+from roundledger.server.aggregator.store.sum_builder import SumBuilder
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import decode_sum, hash_encoded_sum
@@ -82,16 +84,19 @@ async def verify_delta(round_number: int, digest: Digest, delta: Buffer) -> Stor
     return await compute_by_size(len(delta), build_verified_object)
 
 
-def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
-    stripe_sum = decode_sum(stripe.recipe, stripe.index, data, commit.update_count)
-    _require_aggregate(commit, stripe_sum.compute_digest())
-    return stripe_sum
+async def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
+    def decode_verified_sum() -> StripeSum:
+        stripe_sum = decode_sum(stripe.recipe, stripe.index, data, commit.update_count)
+        _require_aggregate(commit, stripe_sum.compute_digest())
+        return stripe_sum
+
+    return await stripe.allocate(decode_verified_sum)
 
 
-def check_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> None:
+async def check_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> None:
     """Like `verify_sum`, without the memory of a sum."""
-    digest = hash_encoded_sum(stripe.recipe, stripe.index, data, commit.update_count)
-    _require_aggregate(commit, digest)
+    arguments = stripe.recipe, stripe.index, data, commit.update_count
+    _require_aggregate(commit, await asyncio.to_thread(hash_encoded_sum, *arguments))
 
 
 def _require_aggregate(commit: StripeCommit, digest: Digest) -> None:
@@ -103,10 +108,11 @@ async def sum_verified_updates(
     stripe: Stripe, commit: StripeCommit, read_bytes: Callable[[int, int], Awaitable[Buffer]]
 ) -> StripeSum:
     """Add a round's payloads, or raise `VerificationError` if they have another sum."""
-    stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
-    for start, stop in stripe.list_batch_ranges(commit):
-        data = await read_bytes(start, stop)
-        await asyncio.to_thread(stripe.add_unverified_payloads, stripe_sum, data)
+    with SumBuilder(stripe) as builder:
+        for start, stop in stripe.list_batch_ranges(commit):
+            data = await read_bytes(start, stop)
+            await builder.add_batch(partial(stripe.add_unverified_payloads, data=data))
+        stripe_sum = await builder.obtain_sum()
     if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
         raise VerificationError(f"these updates of round {commit.round_number} have another sum")
     return stripe_sum

@@ -5,18 +5,24 @@ import math
 import re
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
+from roundledger.server.aggregator.store.snapshot_files import copy_block
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.verified import matches_digest
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.caching import LruCache
 from roundledger.storage.disk import StorageError
-from roundledger.storage.snapshot import TEMPORARY_SUFFIX, read_snapshot, write_snapshot
-from roundledger.training.aggregation import deserialize_weights, serialize_weights
+from roundledger.storage.segment import SegmentFile
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX, write_snapshot
+from roundledger.training.aggregation import serialize_weights
 from roundledger.training.codecs.base import Int32Array
+from roundledger.training.memory import allocate_array
 
 # Weights that exceed the cache's share by themselves stay for this long after their last read.
 OVERSIZE_IDLE_MS = 20_000
@@ -61,8 +67,13 @@ class WeightsStore:
         return cached.values
 
     def add_cached(self, commit: StripeCommit, values: Int32Array) -> None:
-        now_ms = get_monotonic_ms()
+        stripe, now_ms = self._store.stripe, get_monotonic_ms()
         self._cached.put(commit.result.weights, RoundWeights(commit, values, now_ms, now_ms))
+        if stripe.weights_bytes > stripe.cache_bytes:
+            evict_weights = partial(self._cached.discard, commit.result.weights)
+            stripe.memory.add_cached_array(stripe.index, values, evict_weights)
+        elif stripe.holds_one_state:
+            stripe.memory.end_lease(values)
 
     def record_reply(self, digest: Digest, *, is_whole: bool) -> None:
         """A reader that has received the whole weights needs them no longer."""
@@ -73,9 +84,10 @@ class WeightsStore:
                 cached.last_range_ms = -math.inf
             cached.is_served = True
 
-    def find_next_evicted(self) -> RoundWeights | None:
+    def get_eviction_range_ms(self) -> float:
+        """Return `last_range_ms` of the weights that the next ones would displace."""
         cached = self.list_cached()
-        return cached[0] if len(cached) == self._max_cached_count else None
+        return cached[0].last_range_ms if len(cached) == self._max_cached_count else -math.inf
 
     def evict_idle_weights(self) -> None:
         if self._store.stripe.weights_bytes > self._store.stripe.cache_bytes:
@@ -98,14 +110,22 @@ class WeightsStore:
         store.changes.notify()
 
     async def load_file(self, commit: StripeCommit) -> Int32Array | None:
-        """Return the verified weights of a final commit, if they are stored."""
+        """Return the verified weights of a final commit in a new array, if they are stored."""
         store, name = self._store, self._format_name(commit.round_number)
         if commit.round_number not in self.stored_rounds:
             return None
+        count = store.stripe.parameter_count
+        values = await store.stripe.allocate(lambda: allocate_array(count, np.int32))
+        data = serialize_weights(values)
+
+        def read_file() -> None:
+            with SegmentFile(store.disk, name) as segment:
+                segment.stream_record(0, len(data), partial(copy_block, data))
+
         with suppress(StorageError):
-            data = await asyncio.to_thread(read_snapshot, store.disk, name)
+            await asyncio.to_thread(read_file)
             if await matches_digest(data, commit.result.weights):
-                return deserialize_weights(data)
+                return values
         self.stored_rounds.discard(commit.round_number)
         store.damage_count += 1
         store.changes.notify()
