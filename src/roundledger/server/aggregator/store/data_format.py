@@ -13,7 +13,7 @@ _EARLIER_LABELS = [encode([version]) for version in (1, 2, 3)]
 
 
 class _Format(Record, frozen=True):
-    # The version of every file in an aggregator's directory. docs/storage.md describes them.
+    # The version of every file in an aggregator's directory. See docs/reference/storage.md.
     format_version: Literal[4]
 
 
