@@ -140,7 +140,6 @@ def exclude_data(
         _upload_applied_records(owner)
         raise ConfigurationError(f"{_ABSENT_MESSAGE}; only successors are now checked for them")
     action = build_exclusion(owner.run.manifest.recipe, ranges)
-    print_notes("Once a run has an exclusion, it refuses volunteers of releases before 0.3.0.")
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     named_ranges = _parse_byte_ranges(directory, byte_ranges or [])
 
