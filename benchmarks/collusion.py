@@ -222,6 +222,7 @@ def run_seed(options, seed: int) -> Counter:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--seeds", type=int, default=20, help="the number of attacks")
+    parser.add_argument("--first-seed", type=int, default=0, help="that of the first attack")
     parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
     parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
     parser.add_argument("--offline", type=int, default=0, help="honest keys that leave at once")
@@ -237,7 +238,8 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:
-        results = list(pool.map(partial(run_seed, options), range(options.seeds)))
+        seeds = range(options.first_seed, options.first_seed + options.seeds)
+        results = list(pool.map(partial(run_seed, options), seeds))
     names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "returned_keys", "rounds")
     total = sum(results, Counter())
     report = {name: fmean(item[name] for item in results) for name in names} | {

@@ -1,18 +1,14 @@
-"""Idle capacity raises the share of required repeats, and spare audits follow the shares."""
-
-from collections import Counter
+"""Idle capacity raises the share of required repeats."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.table.layout import RowSet
 from roundledger.planning.audits.repeats import compute_optional_rate, select_repeat_ppm
-from roundledger.planning.audits.spares import SpareQueue
 from roundledger.protocol import entries
-from roundledger.protocol.draws import AuditorWeight, RepeatRate, SetRepeatRate, UpdateAuditors
+from roundledger.protocol.draws import RepeatRate, SetRepeatRate
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import AmendAuditPolicy
 from tests.audits.script import AuditScript
@@ -75,6 +71,16 @@ def test_rate_falls_at_once_when_required_audits_are_late():
     assert script.open_round().audits.policy.repeat_ppm == BASE_PPM
 
 
+def test_few_keys_that_stall_do_not_lower_the_rate():
+    script = create_script(host_count=20, auditor_count=20)
+    assert run_idle_rounds(script, 10)[-1] >= 900_000
+    for _ in range(5):
+        script.run_rounds()
+        script.answer_audits(lambda index, task: index not in script.auditors[:2])
+    assert script.state.table.count_members(RowSet.REQUIRED) > 4
+    assert script.open_round().audits.policy.repeat_ppm == MILLION
+
+
 @pytest.mark.parametrize("counts_gaps", [True, False])
 def test_passes_while_ledger_time_stands_still_show_no_higher_speed(counts_gaps):
     """Each host takes 0.9 rounds for its slot, and each auditor 0.8 for an audit."""
@@ -132,22 +138,3 @@ def test_extra_audits_of_a_large_fleet_share_one_limit():
     script.run_rounds()
     set_rate(script, 600_000)
     assert compute_optional_rate(script.state) == 250 - 8 * 0.5
-
-
-def test_passes_of_a_key_with_a_large_share_get_spare_audits_first():
-    script = create_script(host_count=200, auditor_count=10, repeat_ppm=0, best_effort=False)
-    state, heavy = script.state, script.auditors[:2]
-    weights = tuple(AuditorWeight(index, 1 + 2 * (index in heavy)) for index in script.auditors)
-    script.apply(UpdateAuditors(weights=weights))
-    round_ = script.open_round()
-    script.accept_hosts()
-    script.run_planner()
-    spares = SpareQueue(state, DrawGenerator(state, script.keyed_run.beacon.compute_value))
-    spares.record_shares()
-    script.answer_audits()
-    assert not state.table.count_members(RowSet.PENDING)
-    script.disconnect_auditors(heavy)  # Which ends their shares.
-    spares.add_rows(round_.list_rows())
-    passers = {item.row: item.audits.auditor_indexes[0] for item in round_.iterate_contributions()}
-    order = [passers[row] in heavy for row in spares.take_rows(1)]
-    assert Counter(order[:60]) == {True: 60} and len(order) == 200

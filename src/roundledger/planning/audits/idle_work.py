@@ -109,10 +109,10 @@ class IdleWork:
         ids = self._select_enabled(rows, includes_sampled=True) + table.first_id
         self._unanswered_ids = np.concatenate((self._unanswered_ids, ids))
 
-    def add_unrepeated(self, rows: Integers) -> None:
+    def add_unrepeated(self, rows: Integers, time_ms: int) -> None:
         """In a sampled round, idle capacity is better spent on unaudited contributions."""
         if len(rows := self._select_enabled(rows, includes_sampled=False)):
-            self._spares.add_rows(rows)
+            self._spares.add_rows(rows, time_ms)
 
     def clear_spare_order(self) -> None:
         self._spares.clear_rows()
@@ -137,11 +137,14 @@ class IdleWork:
         is_available &= table.select_participants(self._live_indexes)
         is_available &= ~table.select_participants(busy_indexes)
         max_count = 1 + int(compute_optional_rate(state) * elapsed_ms / 1000)
-        choices = list(islice(self._iterate_duplicates(time_ms, queued, is_available), max_count))
+        host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
+        choices = list[_Choice]()
+        if not self._spares.must_precede_duplicates(time_ms, host_count):
+            choices += islice(self._iterate_duplicates(time_ms, queued, is_available), max_count)
         is_available[[choice.auditor for choice in choices]] = False
         # During a re-derivation, idle hosts are needed as substitutes.
         if state.head_round + 1 >= state.last_opened_round:
-            choices += self._list_spares(is_available, max_count - len(choices))
+            choices += self._list_spares(is_available, max_count - len(choices), host_count)
         if not (choices := choices + list(self._iterate_probes())):
             return []
         rows, kinds, auditors = zip(*choices, strict=True)
@@ -262,10 +265,9 @@ class IdleWork:
                 self._duplicate_counts[key] += 1
                 yield choice
 
-    def _list_spares(self, is_available: Mask, max_count: int) -> list[_Choice]:
+    def _list_spares(self, is_available: Mask, max_count: int, host_count: int) -> list[_Choice]:
         """A key gets no more than its share would allow, so that colluders cannot absorb them."""
         state, table, counts = self._state, self._state.table, self._spare_counts
-        host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
         key_limit = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
         is_idle = is_available & (table.participants["start"] == table.participants["stop"])
         idle = self._ranking[is_idle[self._ranking]]
@@ -274,7 +276,8 @@ class IdleWork:
         idle = idle[(counts[idle] < max(1, key_limit)) & (slot_duties <= MAX_SPARE_DUTY)]
         if not state.rounds[state.last_opened_round].has_roster:
             idle = self._list_without_slot(idle, state.last_opened_round)
-        idle = idle[counts[idle].argsort(kind="stable")]
+        # The passes of fast keys come first, so equally fast colluders get few of each other's.
+        idle = idle[np.lexsort((-devices.duties[idle], counts[idle]))]
         idle_shares = 1 - (devices.slot_loads * devices.duties)[idle]
         upper_duties = devices.max_factor * devices.lower_duties[idle]
         is_slow = (upper_duties > MAX_SPARE_ROUND_COUNT * idle_shares) & (devices.max_factor > 1)
@@ -286,7 +289,7 @@ class IdleWork:
 
     def _take_spares(self, auditors: list[int], max_factor: int, max_count: int) -> list[_Choice]:
         choices, counts = list[_Choice](), self._spare_counts
-        with closing(self._spares.take_rows(max_factor)) as rows:
+        with closing(self._spares.take_rows(max_factor, self._last_plan_ms)) as rows:
             while auditors and len(choices) < max_count and (row := next(rows, None)) is not None:
                 if choice := self._take_auditor(row, KindCode.SPARE, auditors):
                     counts[choice.auditor] += 1

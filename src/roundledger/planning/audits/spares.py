@@ -1,7 +1,7 @@
 """The secret order in which contributions with one pass get a spare audit.
 
 Colluders finalize fakes in proportion to their share of the audits, so the passes of a key with a
-large share come first. See journal/required-repeats.md.
+large share come first. See journal/required-repeats.md and journal/spares-against-duplicates.md.
 """
 
 from collections.abc import Generator
@@ -10,60 +10,86 @@ import numpy as np
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import Floats, Integers, Location, Status
+from roundledger.ledger.table.layout import Integers, Location, Status
 from roundledger.planning.samples import extend_array
 
 # A key's peak share falls by this factor per round, so that it cannot shed a share after a draw.
 PEAK_SHARE_DECAY = 0.95
-# Of the powers 0 to 2 of the share, this one gives the least to colluders of any measured speed.
-SHARE_EXPONENT = 2
+# Of the powers 0 to 2 of the share, this one gives the least to colluders of the worst speed.
+SHARE_EXPONENT = 1.5
+# Each attempt of colluders most likely convicts a key. From this many keys with a false result or
+# pass, and this share of the fleet, spares precede duplicates.
+MIN_OFFENDER_COUNT, MIN_OFFENDER_SHARE = 6, 0.01
+# Spares are late if this many per host have been due for a round length.
+MAX_LATE_SHARE = 0.02
+
+_CANDIDATE = np.dtype([("id", np.int64), ("priority", np.float64), ("due_ms", np.int64)])
 
 
 class SpareQueue:
     def __init__(self, state: LedgerState, generator: DrawGenerator) -> None:
-        self._table = state.table
+        self._state = state
         self._generator = generator
         # By participant row.
         self._peak_shares = np.zeros(0)
-        # Parts of two arrays: contribution ids, and their priorities.
-        self._parts: list[tuple[Integers, Floats]] = []
+        self._candidates = np.zeros(0, _CANDIDATE)
 
     def record_shares(self) -> None:
         """Call whenever auditors are drawn."""
         auditors, shares = self._generator.list_shares()
-        self._peak_shares = peaks = extend_array(self._peak_shares, len(self._table.participants))
+        peaks = extend_array(self._peak_shares, len(self._state.table.participants))
         peaks[auditors] = np.maximum(peaks[auditors], shares)
+        self._peak_shares = peaks
 
     def start_period(self) -> None:
         self._peak_shares *= PEAK_SHARE_DECAY
-        self._parts = [self._join_parts()]
+        self._drop_closed()
 
-    def add_rows(self, rows: Integers) -> None:
+    def add_rows(self, rows: Integers, time_ms: int) -> None:
+        """Each is due at a secret time within one round length.
+
+        Otherwise colluders could all become idle when one of them passes a fake, and get its spare.
+        """
         self.record_shares()  # An earlier leader may have drawn these auditors.
-        offsets, passes = self._table.list_assignments(rows, Status.COUNTED)
-        priorities = self._generator.compute_numbers("spare", rows).astype(np.float64)
-        priorities[offsets] *= self._peak_shares[passes["auditor"]] ** SHARE_EXPONENT
-        self._parts.append((rows + self._table.first_id, priorities))
+        table, added = self._state.table, np.zeros(len(rows), _CANDIDATE)
+        numbers = self._generator.compute_numbers("spare", rows)
+        offsets, passes = table.list_assignments(rows, Status.COUNTED)
+        added["id"], added["priority"] = rows + table.first_id, numbers
+        added["priority"][offsets] *= self._peak_shares[passes["auditor"]] ** SHARE_EXPONENT
+        added["due_ms"] = time_ms + numbers % self._state.policy.round_ms
+        self._candidates = np.concatenate((self._candidates, added))
 
     def clear_rows(self) -> None:
-        self._parts.clear()
+        self._candidates = self._candidates[:0]
 
-    def take_rows(self, max_work_factor: int) -> Generator[int]:
-        """Yield filled slots by priority. The generator removes those yielded when it closes."""
-        table, (ids, priorities) = self._table, self._join_parts()
-        is_too_long = table.contributions["work_factor"][ids - table.first_id] > max_work_factor
-        order, used_count = np.lexsort((-priorities, is_too_long)), 0
-        eligible_count = len(order) - np.count_nonzero(is_too_long)
+    def must_precede_duplicates(self, time_ms: int, host_count: int) -> bool:
+        """Return whether the fleet has many offenders, and lacks the capacity for both."""
+        audits = self._state.audits
+        min_count = max(MIN_OFFENDER_COUNT, MIN_OFFENDER_SHARE * audits.pool.fleet_size)
+        if len(audits.probations) < min_count:
+            return False
+        self._drop_closed()
+        is_late = self._candidates["due_ms"] + self._state.policy.round_ms <= time_ms
+        return bool(np.count_nonzero(is_late) > MAX_LATE_SHARE * host_count)
+
+    def take_rows(self, max_work_factor: int, time_ms: int) -> Generator[int]:
+        """Yield due slots by priority. The generator removes those yielded when it closes."""
+        self._drop_closed()
+        table, candidates = self._state.table, self._candidates
+        rows = candidates["id"] - table.first_id
+        is_short = table.contributions["work_factor"][rows] <= max_work_factor
+        order = np.flatnonzero(is_short & (candidates["due_ms"] <= time_ms))
+        order, used_count = order[(-candidates["priority"][order]).argsort(kind="stable")], 0
         try:
-            while used_count < eligible_count:
-                row, used_count = ids.item(order[used_count]) - table.first_id, used_count + 1
-                if table.columns["location"][row] == Location.SLOT:
-                    yield row
+            for offset in order:
+                used_count += 1
+                yield rows.item(offset)
         finally:
-            self._parts = [(ids[order[used_count:]], priorities[order[used_count:]])]
+            self._candidates = np.delete(candidates, order[:used_count])
 
-    def _join_parts(self) -> tuple[Integers, Floats]:
-        empty = np.zeros(0, np.int64), np.zeros(0)
-        ids, priorities = map(np.concatenate, zip(empty, *self._parts, strict=True))
-        is_held = ids >= self._table.first_id
-        return ids[is_held], priorities[is_held]
+    def _drop_closed(self) -> None:
+        """Keep only the contributions that still fill a slot."""
+        table = self._state.table
+        held = self._candidates[self._candidates["id"] >= table.first_id]
+        locations = table.contributions["location"][held["id"] - table.first_id]
+        self._candidates = held[locations == Location.SLOT.value]

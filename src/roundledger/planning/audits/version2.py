@@ -153,7 +153,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
         if not is_urgent and time_ms < self._last_draw_ms + compute_batch_interval_ms(state):
             return None
         rows, reasons = np.array(selected, np.int64).reshape(-1, 2).T
-        repeats, draws = self._draw_repeats(), self._draw_auditors(time_ms, rows, reasons, capacity)
+        repeats = self._draw_repeats(time_ms)
+        draws = self._draw_auditors(time_ms, rows, reasons, capacity)
         busy_indexes = {index for draw in draws for index in draw.auditor_indexes}
         command = DrawAudits(
             pool_version=state.audits.pool.version,
@@ -181,12 +182,12 @@ class AcceptanceDrawPlanner(AuditPlanner):
         names = map(REASONS.__getitem__, reasons.tolist())
         return tuple(map(Selection, *slots, table.list_ids(rows), names))
 
-    def _draw_repeats(self) -> tuple[RepeatDraw, ...]:
+    def _draw_repeats(self, time_ms: int) -> tuple[RepeatDraw, ...]:
         table = self._state.table
         if not len(rows := table.list_members(RowSet.UNDRAWN_REPEAT)):
             return ()
         is_repeated = self._generator.select_repeated(rows)
-        self._idle_work.add_unrepeated(rows[~is_repeated])
+        self._idle_work.add_unrepeated(rows[~is_repeated], time_ms)
         checksums = compute_input_checksums(table, rows).tolist()
         return tuple(map(RepeatDraw, table.list_ids(rows), is_repeated.tolist(), checksums))
 

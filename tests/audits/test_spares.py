@@ -1,0 +1,75 @@
+"""The order and the time of spare audits, and when they precede duplicates."""
+
+from collections import Counter
+
+import pytest
+
+from roundledger.ledger.audits.draw_generator import DrawGenerator
+from roundledger.ledger.audits.state import Probation
+from roundledger.ledger.table.layout import RowSet
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.simulation import FleetSimulation
+from roundledger.owner.setup.settings import RunSettings
+from roundledger.planning.audits.spares import MIN_OFFENDER_COUNT, SpareQueue
+from roundledger.protocol.draws import AuditorWeight, DrawAudits, DrawKind, UpdateAuditors
+from roundledger.protocol.probation import ProbationStatus
+from tests.audits.test_repeats import create_script
+
+
+def create_passed_round():
+    """The first two auditors have three times the weight of the others."""
+    script = create_script(host_count=200, auditor_count=10, repeat_ppm=0, best_effort=False)
+    state, heavy = script.state, script.auditors[:2]
+    weights = tuple(AuditorWeight(index, 1 + 2 * (index in heavy)) for index in script.auditors)
+    script.apply(UpdateAuditors(weights=weights))
+    round_ = script.open_round()
+    script.accept_hosts()
+    script.run_planner()
+    spares = SpareQueue(state, DrawGenerator(state, script.keyed_run.beacon.compute_value))
+    spares.record_shares()
+    script.answer_audits()
+    assert not state.table.count_members(RowSet.PENDING)
+    script.disconnect_auditors(heavy)  # Which ends their shares.
+    spares.add_rows(round_.list_rows(), script.time_ms)
+    return script, round_, spares
+
+
+def test_passes_of_a_key_with_a_large_share_get_spare_audits_first():
+    script, round_, spares = create_passed_round()
+    passers = {item.row: item.audits.auditor_indexes[0] for item in round_.iterate_contributions()}
+    rows = spares.take_rows(1, script.time_ms + script.state.policy.round_ms)
+    order = [passers[row] in script.auditors[:2] for row in rows]
+    assert Counter(order[:60]) == {True: 60} and len(order) == 200
+
+
+def test_time_of_a_pass_does_not_tell_when_its_spare_is_assigned():
+    script, _, spares = create_passed_round()
+    times_ms = (script.time_ms + i * script.state.policy.round_ms // 4 for i in range(5))
+    first_count, *counts = (len(list(spares.take_rows(1, time_ms))) for time_ms in times_ms)
+    assert first_count <= 2 and min(counts) >= 30 and first_count + sum(counts) == 200
+
+
+def count_optional_draws(offender_count, duties):
+    class CountingSimulation(FleetSimulation):
+        def apply_command(self, command):
+            if isinstance(command, DrawAudits) and self.state.last_opened_round > 5:
+                counts.update(draw.kind for draw in command.draws)
+            return super().apply_command(command)
+
+    workload, counts = Workload(100, dropout_rate=0.08, duties=duties, auditing_share=1), Counter()
+    simulation = CountingSimulation(RunSettings().build_policy(), workload, seed=0)
+    for index in range(offender_count):
+        simulation.state.audits.probations[index] = Probation(ProbationStatus.EXHAUSTED)
+    simulation.run_rounds(8)
+    return counts[DrawKind.DUPLICATE], counts[DrawKind.SPARE]
+
+
+@pytest.mark.parametrize(
+    ("duties", "is_busy"), [((0.19, 0.26, 0.36, 0.49, 0.68), True), ((0.05, 0.1, 0.68), False)]
+)
+def test_spares_precede_duplicates_in_a_busy_fleet_with_many_offenders(duties, is_busy):
+    usual_duplicates, usual_spares = count_optional_draws(MIN_OFFENDER_COUNT - 1, duties)
+    duplicate_count, spare_count = count_optional_draws(MIN_OFFENDER_COUNT, duties)
+    assert usual_duplicates > 20
+    assert (duplicate_count < usual_duplicates / 4) == is_busy
+    assert (spare_count > 1.3 * usual_spares) == is_busy
