@@ -49,6 +49,8 @@ class RelatedRuns(Struct):
     closings: dict[bytes, Signed[ClosingStatement]] = field(default_factory=dict)
     # By run id: the `additions` of its latest report.
     additions: dict[bytes, tuple[Signed[Order], ...]] = field(default_factory=dict)
+    # By run id: the sorted names of the nodes that any of its reports lists as removed.
+    removed_names: dict[bytes, tuple[str, ...]] = field(default_factory=dict)
 
 
 def create_related_runs(manifest: Manifest) -> RelatedRuns:
