@@ -116,6 +116,8 @@ class Round(Struct):
 
     def count_work(self) -> int:
         """Return the cost of the filled slots, in slots of the lower level."""
+        if not self.upper_level:
+            return len(self.filled_slots)
         return int(self.table.contributions["work_factor"][self.list_rows()].sum())
 
     def has_contribution(self, host_index: ParticipantIndex) -> bool:

@@ -51,6 +51,9 @@ class SingleFlight(Generic[KeyT, ValueT]):
         self._tasks: dict[KeyT, asyncio.Task[ValueT]] = {}
         self._share = FairShare(max_count)
 
+    def __contains__(self, key: KeyT) -> bool:
+        return key in self._tasks
+
     async def compute(self, key: KeyT, start: Callable[[], Coroutine[Any, Any, ValueT]]) -> ValueT:
         async def compute_as_node() -> ValueT:
             # Others may join, so the first caller's exhausted shares must not fail it.
@@ -60,7 +63,7 @@ class SingleFlight(Generic[KeyT, ValueT]):
         if key not in self._tasks:
             address = caller_address.get()
             if not self._share.try_acquire(address):
-                raise UnavailableError(f"too many uncached reads are in progress for {address}")
+                raise UnavailableError(f"too many slow requests are in progress for {address}")
             self._tasks[key] = asyncio.create_task(compute_as_node())
             self._tasks[key].add_done_callback(lambda _: self._remove_task(key, address))
         return await asyncio.shield(self._tasks[key])

@@ -1,6 +1,7 @@
 """The status read, which a replica answers even while it does not serve."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Hashable, Sequence
+from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -27,8 +28,12 @@ from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.state.applier import Applier
 
+T = TypeVar("T")
+
 # How long one reply is shared while no entry is applied.
 STATUS_LIFETIME_MS = 50
+# The scans of 20,000 keys take about 10 ms, and are shared for 1 s.
+KEYS_PER_SCAN_LIFETIME_MS = 20
 SAMPLE_INTERVAL_MS = 1_000
 # A state of the log, and a problem that says less.
 LOG_STATE_PRECEDENCES = (
@@ -62,7 +67,9 @@ class StatusService:
         self._applier = applier
         self._liveness = liveness
         self._durations = DurationTracker()
-        self._sample_due_ms = 0
+        self._sample_due_ms = self._scan_expiry_ms = 0
+        self._scan_results: dict[Hashable, object] = {}
+        self._scan_version: tuple[int, ...] = ()
         liveness.view_listeners.append(self._sample_durations)
 
     async def get_status(self, request: Read) -> Status:
@@ -74,15 +81,14 @@ class StatusService:
         return applier.memoize(key, self.build_status)
 
     def build_status(self) -> Status:
-        cluster, state, presence = self._cluster, self._applier.state, self._liveness.presence
+        cluster, state = self._cluster, self._applier.state
         log_status = self._get_log_status()
         nodes = self._assess_nodes(log_status)
         waiting_for, finality_waiting_for = (
-            item and replace(item, causes=tuple(iterate_causes(item.code, state, presence, nodes)))
+            item and replace(item, causes=self._list_causes(item.code, nodes))
             for item in self._measure_waits(log_status)
         )
-        online_hosts = presence.online_indexes.intersection(state.active_hosts)
-        online_auditors = presence.auditing_indexes.intersection(state.active_auditors)
+        online_host_count, online_auditor_count = self._scan_fleet("online", self._count_online)
         probation_count = sum(map(state.audits.is_on_probation, state.audits.probations))
         return Status(
             position=state.position,
@@ -112,16 +118,39 @@ class StatusService:
             finality_waiting_for=finality_waiting_for,
             last_order_number=state.orders[-1].body.sequence_number if state.orders else 0,
             nodes=nodes,
-            online_host_count=len(online_hosts) if presence.is_known else None,
-            online_auditor_count=len(online_auditors) if presence.is_known else None,
+            online_host_count=online_host_count,
+            online_auditor_count=online_auditor_count,
             problems=self._list_run_problems(nodes),
             audit_assurance=describe_assurance(state.audits.policy),
             round_ms=state.policy.round_ms,
             successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
-            useful_share=estimate_useful_share(state),
+            useful_share=self._scan_fleet("useful_share", lambda: estimate_useful_share(state)),
             training=summarize_training(state),
             stripe_moves=list_move_statuses(state.groups, self._liveness.view.move_progress),
         )
+
+    def _scan_fleet(self, key: Hashable, compute_value: Callable[[], T]) -> T:
+        """Share an estimate across entries, for a time that grows with the cost of computing it."""
+        state, now_ms = self._applier.state, get_monotonic_ms()
+        version = state.epoch, state.head_round, len(state.revocations), len(state.convictions)
+        if now_ms >= self._scan_expiry_ms or version != self._scan_version:
+            self._scan_results.clear()
+            lifetime_ms = len(state.participants) // KEYS_PER_SCAN_LIFETIME_MS
+            self._scan_expiry_ms, self._scan_version = now_ms + lifetime_ms, version
+        if key not in self._scan_results:
+            self._scan_results[key] = compute_value()
+        return cast(T, self._scan_results[key])
+
+    def _count_online(self) -> tuple[int | None, int | None]:
+        state, presence = self._applier.state, self._liveness.presence
+        if not presence.is_known:
+            return None, None
+        hosts = presence.online_indexes.intersection(state.active_hosts)
+        return len(hosts), len(presence.auditing_indexes.intersection(state.active_auditors))
+
+    def _list_causes(self, code: str, nodes: Sequence[NodeHealth]) -> tuple[str, ...]:
+        causes = iterate_causes(code, self._applier.state, self._liveness.presence, nodes)
+        return self._scan_fleet((code, *(node.state for node in nodes)), lambda: tuple(causes))
 
     def _get_log_status(self) -> LogStatus:
         status = self._cluster.log.get_status()

@@ -6,6 +6,8 @@ therefore never based on stale state, and a refused or repeated request logs not
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import nullcontext
+from functools import partial
 
 from roundledger.ledger import disputes, invites
 from roundledger.ledger.audits.rechecks import can_request_recheck
@@ -21,14 +23,17 @@ from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.draws import RequestRechecks
+from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.order_authorization import normalize_order, verify_authorization
 from roundledger.protocol.orders import AddReferee, Order, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
+from roundledger.server.caching import SingleFlight
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import Pacer
 from roundledger.server.referee_orders import verify_key_generation
@@ -46,6 +51,8 @@ from roundledger.server.replica.state.voided_passes import VoidedPasses
 VERIFICATIONS_PER_ITERATION = 32
 # Each is an entry on every node. Thousands at once would delay the entries of the open round.
 MAX_CONCURRENT_ENROLLMENTS = 512
+# They keep their turn after their clients have timed out. One address gets half of them.
+MAX_QUEUED_ENROLLMENTS = 32_768
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
@@ -74,6 +81,9 @@ class WriteService:
         self._voided_passes = voided_passes
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
         self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
+        self._enrollments: SingleFlight[Enrollment, ParticipantIndex] = SingleFlight(
+            MAX_QUEUED_ENROLLMENTS
+        )
         self._limiter = KeyLimiter(lambda: self._state.position)
         invites = cluster.context.inherited_invites.values()
         self._inherited_orders = [item.probation_order for item in invites if item.probation_order]
@@ -81,24 +91,38 @@ class WriteService:
         self._inheritance_lock = asyncio.Lock()
 
     async def enroll(self, request: participation.EnrollRequest) -> participation.EnrollReply:
-        state, invite = self._state, request.enrollment.invite.body
-        enrollment, command = request.enrollment, entries.Enroll(request.enrollment)
+        """Clients time out in a crowd and try again, so an attempt joins an equal, earlier one."""
+        enrollment, invite = request.enrollment, request.enrollment.invite.body
+        async with self._limiter.track_request(invite.invite_id or invite.fixed_index) as tracked:
+            await self._pacer.wait_for_turn()
+            if enrollment not in self._enrollments:
+                self._signatures.verify_command(entries.Enroll(enrollment))
+            log_enrollment = partial(self._log_enrollment, enrollment, tracked)
+            index = await self._enrollments.compute(enrollment, log_enrollment)
+            return participation.EnrollReply(self._state.position, index)
+
+    async def _log_enrollment(
+        self, enrollment: Enrollment, tracked: TrackedRequest
+    ) -> ParticipantIndex:
+        state, invite = self._state, enrollment.invite.body
+
+        def is_enrolled() -> bool:
+            index = invites.find_enrolled_index(state, invite)
+            key = None if index is None else state.participants[index].public_key
+            return key == enrollment.public_key
 
         async def build_command() -> Command | None:
-            index = invites.find_enrolled_index(state, invite)
-            if index is not None and state.participants[index].public_key == enrollment.public_key:
+            if is_enrolled():
                 return None
             invites.check_enrollment(state, enrollment)
-            return command
+            return entries.Enroll(enrollment)
 
-        async with self._limiter.track_request(invite.invite_id or invite.fixed_index) as tracked:
-            await self.verify_signatures(command)
-            async with self._enrollment_permits:
-                await self.log_inherited_orders()
-                reply = await self.submit_command(build_command, tracked)
-            index = invites.find_enrolled_index(state, invite)
-            assert index is not None
-            return participation.EnrollReply(reply.position, index)
+        async with nullcontext() if is_enrolled() else self._enrollment_permits:
+            await self.log_inherited_orders()
+            await self.submit_command(build_command, tracked)
+        index = invites.find_enrolled_index(state, invite)
+        assert index is not None
+        return index
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
         authorized = normalize_order(request.order, request.authorization)

@@ -188,8 +188,12 @@ class ReplicatedLog(LogView):
                 await asyncio.sleep(self._settings.retry_interval_ms / 1000)
                 continue
             yield list(enumerate(payloads, first_index))
-            self.applied_index, self._read_error = first_index + len(payloads) - 1, None
-            self._publish_changes()
+            self.record_applied(first_index + len(payloads) - 1)
+
+    def record_applied(self, log_index: int) -> None:
+        """Call this before any `await` within a batch of `follow`."""
+        self.applied_index, self._read_error = log_index, None
+        self._publish_changes()
 
     async def read_entries(self, first_index: int, max_bytes: int) -> list[bytes]:
         """Return committed payloads from `first_index`, until they reach `max_bytes`."""

@@ -28,6 +28,9 @@ from roundledger.storage.snapshot import write_snapshot
 MIN_SNAPSHOT_INTERVAL_BYTES = 1024 * 1024
 # A replica that is further behind the commit index does not hash its state.
 MAX_CHECK_LAG_ENTRIES = 2_000
+# After this much work on entries, heartbeats and requests get a pause in which to run.
+MAX_BUSY_MS = 20
+PAUSE_MS = 1
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +54,7 @@ class Applier(LedgerSource):
         self._history = history
         self._checker = checker
         self._expected_head = self._get_head()
-        self._applied_bytes = 0
+        self._applied_bytes = self._busy_ms = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -98,30 +101,45 @@ class Applier(LedgerSource):
         return self.state.link, self.state.epoch, self.state.time_ms
 
     async def _apply_entries(self) -> None:
-        log, known_link = self._cluster.log, self._snapshot.known_link
+        log = self._cluster.log
         async for batch in log.follow():
             self.verify_head()
             check_index = max((index for index, payload in batch if not payload), default=0)
             for log_index, encoded_entry in batch:
-                try:
-                    outcome = apply_entry(self.state, encoded_entry)
-                except DecodingError as error:
-                    raise ConfigurationError(
-                        f"cannot decode ledger entry {log_index}; if a later release wrote it, "
-                        f"upgrade this node: {error}"
-                    ) from error
-                self._applied_bytes += len(encoded_entry)
-                self._memoized_values.clear()
-                if log_index == known_link.log_index and self.state.link != known_link:
-                    raise LogDivergedError(f"another entry {log_index} was applied before")
-                if outcome.final_round:
-                    self._history.add_round(outcome.final_round, self._snapshot)
-                if log_index == check_index >= log.commit_index - MAX_CHECK_LAG_ENTRIES:
-                    self._checker.capture_state(log_index)
-                for listener in self.entry_listeners:
-                    listener(outcome)
-            self._applied_ms, self._expected_head = get_monotonic_ms(), self._get_head()
-            self.changes.notify()
+                start_ms = get_monotonic_ms()
+                self._apply_entry(log_index, encoded_entry, check_index)
+                self._busy_ms += get_monotonic_ms() - start_ms
+                if self._busy_ms >= MAX_BUSY_MS:
+                    self._publish_head()
+                    log.record_applied(log_index)
+                    self._busy_ms = 0
+                    await asyncio.sleep(PAUSE_MS / 1000)
+                    self.verify_head()
+            self._publish_head()
+
+    def _publish_head(self) -> None:
+        self._applied_ms, self._expected_head = get_monotonic_ms(), self._get_head()
+        self.changes.notify()
+
+    def _apply_entry(self, log_index: int, encoded_entry: bytes, check_index: int) -> None:
+        try:
+            outcome = apply_entry(self.state, encoded_entry)
+        except DecodingError as error:
+            raise ConfigurationError(
+                f"cannot decode ledger entry {log_index}; if a later release wrote it, "
+                f"upgrade this node: {error}"
+            ) from error
+        self._applied_bytes += len(encoded_entry)
+        self._memoized_values.clear()
+        known_link = self._snapshot.known_link
+        if log_index == known_link.log_index and self.state.link != known_link:
+            raise LogDivergedError(f"another entry {log_index} was applied before")
+        if outcome.final_round:
+            self._history.add_round(outcome.final_round, self._snapshot)
+        if log_index == check_index >= self._cluster.log.commit_index - MAX_CHECK_LAG_ENTRIES:
+            self._checker.capture_state(log_index)
+        for listener in self.entry_listeners:
+            listener(outcome)
 
     async def _write_snapshots(self) -> None:
         """Write one whenever applying the entries since the last would cost more than loading."""
