@@ -270,7 +270,10 @@ class ReplicatedLog(LogView):
                     await self._send_ticks()
                 finally:
                     self._reader = None
-        except* RoundledgerError as errors:
+        # Before Python 3.11.4, `except*` would wrap the raised error in a new group.
+        except ExceptionGroup as errors:
+            if errors.split(RoundledgerError)[1]:
+                raise
             raise errors.exceptions[0] from None
         finally:
             store.close()
