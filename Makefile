@@ -6,6 +6,9 @@ INTEGRATION_INSTALLED := $(VENV)/.integration-installed
 # Every environment of this checkout shares the kernels' cache.
 COMPILED := build/.compiled
 KERNEL_PACKAGES := $(addprefix src/roundledger/,training ledger planning)
+PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint requirements.lock
+# pip would compile on one core. It too ignores the files that are not valid Python.
+COMPILE_PACKAGES := $(BIN)/python -m compileall -qq -j 0 $(VENV)/lib || true
 PRINT_WORKER_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores() + 1)
 
 .PHONY: install install-integration demo test test-full test-integration lint
@@ -14,7 +17,8 @@ install: $(INSTALLED) $(COMPILED)
 
 $(INSTALLED): pyproject.toml requirements.lock
 	$(PYTHON) -m venv $(VENV)
-	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
+	$(PIP_INSTALL) --editable '.[dev]'
+	$(COMPILE_PACKAGES)
 	touch $@
 
 # Numba never removes the cached kernels of earlier versions of the source.
@@ -37,7 +41,8 @@ test-full: install
 	ROUNDLEDGER_FULL_SIZE=1 $(BIN)/pytest --timeout 3600 -o tmp_path_retention_policy=failed tests/cluster
 
 $(INTEGRATION_INSTALLED): $(INSTALLED)
-	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[integration]'
+	$(PIP_INSTALL) --editable '.[integration]'
+	$(COMPILE_PACKAGES)
 	touch $@
 
 install-integration: install $(INTEGRATION_INSTALLED)
