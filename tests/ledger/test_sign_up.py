@@ -18,6 +18,7 @@ from roundledger.protocol.enrollment import (
 )
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.inheritance import AncestorKey, Credit, Inherit, Inheritance
 from roundledger.protocol.profiles import (
     MAX_NAME_CHARACTERS,
@@ -224,6 +225,15 @@ def test_ancestors_invite_is_valid_unless_it_was_redeemed_or_revoked():
     successor.expect_rejection(build_enroll(successor, 2), "is revoked")
     successor.expect_rejection(build_enroll(successor, 3, bytes(32)), "accepts no invite of run")
     successor.apply(build_enroll(successor, 3))
+
+
+@pytest.mark.xfail(strict=True, raises=VerificationError, reason="it names no run, and an index")
+def test_ancestors_unredeemed_invite_of_an_earlier_release_is_valid():
+    (parent := RunScript()).finalize_round()
+    invite = Invite(ParticipantIndex(7), True, False, KEYS[3].public_key)
+    signed = parent.keyed_run.owner_key.sign(parent.state.run_id, invite)
+    run = hand_over(parent).keyed_run.run
+    assert verify_enrollment(run, build_enrollment(run, signed, KEYS[3], KEYS[0])) == invite
 
 
 @pytest.mark.parametrize("is_reported_first", [False, True])

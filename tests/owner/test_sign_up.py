@@ -122,6 +122,7 @@ def test_successor_keeps_credit_names_links_and_unredeemed_invites(tmp_path, com
             run_json("hand-over", old, new, "--draft")
             edit_run_file(new, first_port=find_free_ports())
             run_json("hand-over", old, new)
+            assert "Its successor at" in run_command("rankings", *list_reader_options(old)).stderr
         else:
             run_json("backup", old, tmp_path / "backup")
             old_nodes.close()

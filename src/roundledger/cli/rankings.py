@@ -8,10 +8,13 @@ import typer
 
 from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, check_encodable, query_run
 from roundledger.cli.options import JsonOption
+from roundledger.cli.orders import print_notes
 from roundledger.cli.output import print_report
 
 if TYPE_CHECKING:
+    from roundledger.client.calls.session import Session
     from roundledger.protocol.api.rankings import Ranking, TeamRanking
+    from roundledger.protocol.rpc import Endpoint, ReplyT
 
 
 def show_rankings(
@@ -25,14 +28,22 @@ def show_rankings(
     as_json: JsonOption = False,
 ) -> None:
     """List the volunteers by the local steps that they computed and audited in final rounds."""
+    from roundledger.client.calls.reader import Reader
     from roundledger.protocol.api.browsing import PageRead
     from roundledger.protocol.api.rankings import LIST_RANKINGS, LIST_TEAMS
 
-    request = PageRead(offset=offset, max_count=count)
+    def fetch_page(endpoint: Endpoint[PageRead, ReplyT]) -> ReplyT:
+        async def read_page(session: Session, _: object) -> ReplyT:
+            if urls := (await Reader(session).fetch_status()).successor_urls:
+                print_notes(
+                    f"This run has ended. Its successor at {urls[0]} counts later work too."
+                )
+            return await session.call_replica(endpoint, PageRead(offset=offset, max_count=count))
+
+        return query_run(url, owner_key, read_page)
+
     if teams:
-        page = query_run(
-            url, owner_key, lambda session, _: session.call_replica(LIST_TEAMS, request)
-        )
+        page = fetch_page(LIST_TEAMS)
         print_report(
             {"total_count": page.total_count, "teams": page.teams},
             _format_row("rank", "keys", "trained steps", "audited steps", "team"),
@@ -41,9 +52,7 @@ def show_rankings(
             as_json=as_json,
         )
         return
-    reply = query_run(
-        url, owner_key, lambda session, _: session.call_replica(LIST_RANKINGS, request)
-    )
+    reply = fetch_page(LIST_RANKINGS)
     print_report(
         {"total_count": reply.total_count, "rankings": reply.rankings},
         _format_row("rank", "participant", "trained steps", "audited steps", "name [team]"),

@@ -162,7 +162,8 @@ def _describe_history(history: RecoveredHistory) -> list[str]:
         f"The newest certificate is that of round {finalization.round_number}, from "
         f"{history.certificate_source_name}.",
         f"The ledger is known up to entry {state.log_index}, from {history.ledger_source_name}. "
-        "Repeat any later order in the new run, and invite again whoever enrolled later.",
+        "Repeat any later order in the new run. Whoever enrolled later enrolls again by itself, "
+        "unless a release up to 0.3.0 issued its invite.",
     ]
     if history.has_gap:
         lines.append(

@@ -63,7 +63,7 @@ def _move_stripes(directory: Path, drained_names: list[str], wait: bool, as_json
         moves = await order_moves(session, owner, drained_names)
         print_notes(*(f"{i} is not active, so it gets no copy." for i in moves.inactive_names))
         if moves.move_count:
-            print_notes(f"Moving {moves.move_count} copies. They continue if this command ends.")
+            print_notes(f"Copies to move: {moves.move_count}. They continue if this command ends.")
         if wait:
             await wait_for_moves(session, print_progress)
         return moves

@@ -135,6 +135,7 @@ class Applicant:
                 if not has_connected:
                     raise
                 on_retry(error)
+                is_queued = False  # The user's last line must not stay that error.
                 self._locations.rotate(-1)  # The owner may have repeated the hand-over.
                 delay_ms = RETRY_DELAY_MS
             await asyncio.sleep(delay_ms * random.uniform(0.75, 1.25) / 1000)

@@ -212,7 +212,7 @@ class Restoration:
     ) -> list[Action]:
         state, actions = self.history.state, list[Action](dataset.additions)
         if actions:
-            self.report_note(f"{len(actions)} added datasets keep their weights.")
+            self.report_note(f"Added datasets that keep their weights: {len(actions)}.")
         if ranges := dataset.excluded_ranges:
             actions.append(build_exclusion(recipe, ranges))
             chunk_count = sum(item.stop - item.start for item in ranges)

@@ -79,7 +79,7 @@ class CarriedDatasets:
                     "the new run has another tokenizer, so it cannot read the added datasets; "
                     "pass --drop-added-data, and repeat `data add` there"
                 )
-            report_note(f"Copying {len(added)} added datasets, which keep their weights.")
+            report_note(f"Added datasets to copy, with their weights: {len(added)}.")
             downloader = Downloader(session, manifest)
             parts = open_served_additions(downloader, directory.shards_path, added, ranges)
             source = JoinedDataset([PartialDataset(manifest.recipe.dataset), *parts])
