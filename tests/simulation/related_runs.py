@@ -59,7 +59,8 @@ async def prove_fake_in_parent(injector):
     slot, log_index = Slot(1, random.randbytes(32), index), len(parent.verdicts) + 2
     injector.record_fault("parent_verdict", index)
     invite_key = simulation.build_invitation(index).invite.body.invite_key
-    flags = {"has_false_pass": random.random() < 0.5, "is_pardoned": random.random() < 0.2}
+    flags = {"has_false_pass": random.random() < 0.5}
+    flags |= {"is_pardoned": (draw := random.random()) < 0.2, "is_on_probation": 0.1 < draw < 0.6}
     parent.verdicts += (build_verdict(parent.keyed_run, slot, log_index, invite_key, **flags),)
     parent.finalization = replace(
         parent.finalization,

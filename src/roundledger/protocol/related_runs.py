@@ -29,7 +29,7 @@ class KeyVerdict(NamedRecord, frozen=True, kw_only=True):
     invite_key: PublicKey
     # The participant may have taken part in the parent of run `run_id`.
     is_inherited: bool = False
-    # In the reporting run.
+    # The reporting run has granted a probation for it, which is pending or active.
     is_on_probation: bool = False
     # The conviction precedes the reporting run's hand-over, so its successor inherits the pardon.
     is_pardoned: bool = False

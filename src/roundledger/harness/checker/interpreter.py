@@ -51,9 +51,9 @@ class LedgerInterpreter:
         self._audits = AuditRules(timeline, truth, log)
         self._verdicts = VerdictRules(timeline, truth, self._audits, log)
         self._rollbacks = RollbackRules(timeline, truth)
-        self._related = RelatedRunRules(timeline, log)
         self._levels = LevelRules(timeline, log)
         self._probations = ProbationRules(timeline, log)
+        self._related = RelatedRunRules(timeline, self._probations, log)
         self._admissions = AdmissionRules(timeline.run)
         self._final_round = 0
         self._terms = timeline.states[0].terms

@@ -19,7 +19,8 @@ class ProbationRules:
         self._timeline = timeline
         self._log = log
         # The keys that have had their one probation, or the offer of it.
-        self._offered_indexes: set[int] = set()
+        self.offered_indexes: set[int] = set()
+        self.inherited_indexes: set[int] = set()
 
     def apply_command(self, command: entries.Command, offenders: Set[int], log_index: int) -> None:
         """Call for each entry that took effect, after its convictions."""
@@ -27,9 +28,9 @@ class ProbationRules:
             self._end_probation(index, log_index)
         match command:
             case entries.RecordVerdict(verdict):
-                self._offer_probation(verdict.header.body.executor_index, offenders, log_index)
+                self.offer_probation(verdict.header.body.executor_index, offenders, log_index)
             case entries.RecordUntriedEquivocation(proof):
-                self._offer_probation(proof.first.body.executor_index, offenders, log_index)
+                self.offer_probation(proof.first.body.executor_index, offenders, log_index)
             case StartProbation(target):
                 self._start_probation(target.participant_index, log_index)
             case entries.ApplyOrder(order) if isinstance(action := order.body.action, Pardon):
@@ -38,7 +39,8 @@ class ProbationRules:
                     self._end_conviction(index, log_index)
             case entries.ApplyOrder(order) if isinstance(order.body.action, InheritProbation):
                 inherited = order.body.action.probation
-                self._offered_indexes.add(inherited.participant_index)
+                self.offered_indexes.add(inherited.participant_index)
+                self.inherited_indexes.add(inherited.participant_index)
                 if inherited.is_active:
                     self._timeline.probation_indexes[inherited.participant_index] = [log_index]
             case RequestTrial(trial):
@@ -46,10 +48,10 @@ class ProbationRules:
             case RequestFinalAudits(batch):
                 self._check_final_audits(batch, log_index)
 
-    def _offer_probation(self, index: int, offenders: Set[int], log_index: int) -> None:
+    def offer_probation(self, index: int, offenders: Set[int], log_index: int) -> None:
         is_revised = self._timeline.revision_2_index < log_index
-        if is_revised and index in offenders and index not in self._offered_indexes:
-            self._offered_indexes.add(index)
+        if is_revised and index in offenders and index not in self.offered_indexes:
+            self.offered_indexes.add(index)
             self._timeline.offered_probations.add(index)
 
     def _start_probation(self, index: int, log_index: int) -> None:

@@ -3,7 +3,10 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from roundledger.harness.checker.inputs import Decision
+from roundledger.harness.checker.probations import ProbationRules
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog, require_equal
 from roundledger.protocol import entries
@@ -14,8 +17,9 @@ from roundledger.protocol.related_runs import KeyVerdict
 
 
 class RelatedRunRules:
-    def __init__(self, timeline: Timeline, log: ViolationLog) -> None:
+    def __init__(self, timeline: Timeline, probations: ProbationRules, log: ViolationLog) -> None:
         self._timeline = timeline
+        self._probations = probations
         self._log = log
         # By `verdict_id`: whether it had a false pass.
         self._logged: dict[tuple[bytes, int, int], bool] = {}
@@ -40,18 +44,26 @@ class RelatedRunRules:
 
     def judge_convictions(self, decision: Decision, log_index: int) -> set[int]:
         """Return whom the pending verdicts convict now, and report any other decision."""
-        timeline, required = self._timeline, set()
+        timeline, probations, required, banned = self._timeline, self._probations, set(), set()
         for holder in [] if timeline.states[-1].terms.is_retired else list(self._pending):
             index = holder if isinstance(holder, int) else timeline.invite_indexes.get(holder, -1)
             for verdict in self._pending.pop(holder) if index in timeline.members else ():
                 if verdict.invite_key != timeline.invite_keys[index]:
                     continue
+                if not verdict.is_on_probation:
+                    banned.add(index)
+                elif index in probations.offered_indexes and (
+                    verdict.is_pardoned or index in probations.inherited_indexes
+                ):
+                    continue
                 if not timeline.is_convicted(index, log_index):
                     required.add(index)
-                if verdict.has_false_pass:
+                if verdict.has_false_pass and not verdict.is_on_probation:
                     earlier = timeline.conviction_indexes.get(index, [])[::2]
                     value = log_index, log_index if index in required else max(earlier)
                     timeline.disproved_passes.setdefault((index, verdict.conviction.slot), value)
+        for index in required - banned:
+            probations.offer_probation(index, required, log_index)
         for index in sorted(required - decision.offenders):
             message = f"a related run's verdict did not convict participant {index} at {log_index=}"
             self._log.add_violation(Check.OFFENDER_CONVICTED, message)
@@ -83,7 +95,9 @@ class RelatedRunRules:
             held = self._logged.get(verdict.verdict_id)
             if verdict.run_id != run.run_id and (held is None or verdict.has_false_pass > held):
                 self._logged[verdict.verdict_id] = verdict.has_false_pass
-                if is_successor or not verdict.is_pardoned:
+                if is_successor or (verdict.has_false_pass and not verdict.is_pardoned):
+                    verdict = replace(verdict, is_on_probation=False)
+                if is_successor or verdict.is_on_probation or not verdict.is_pardoned:
                     holder = verdict.invite_id or verdict.conviction.participant_index
                     self._pending[holder].append(verdict)
 

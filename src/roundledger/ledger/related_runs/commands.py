@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import record_disproved_pass
-from roundledger.ledger.audits.probation import grant_probation
+from roundledger.ledger.audits.probation import grant_probation, has_inherited_probation
 from roundledger.ledger.related_runs.ancestors import (
     count_own_ancestors,
     find_depth,
@@ -179,7 +179,8 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
     for verdict in effect.verdicts:
         # No pardon restores a voided pass, so a successor's pardon does not hold in its ancestors.
         has_ended = effect.is_from_ancestor and verdict.is_pardoned
-        is_probation = has_ended and verdict.is_on_probation
+        is_probation = effect.is_from_ancestor and verdict.is_on_probation
+        is_probation &= has_ended or not verdict.has_false_pass
         is_pending = is_probation or not has_ended
         imported = ImportedVerdict(verdict, state.log_index, is_pending, is_probation)
         related.verdicts.setdefault(verdict.conviction.participant_index, []).append(imported)
@@ -199,6 +200,8 @@ def convict_enrolled_keys(state: LedgerState, indexes: Sequence[ParticipantIndex
                     verdicts.append((index, item.verdict))
                 elif index not in state.audits.probations:
                     probations.append((index, item.verdict))
+                elif not (item.verdict.is_pardoned or has_inherited_probation(state, index)):
+                    verdicts.append((index, item.verdict))  # Its second fault.
             item.is_pending = False
     convictions = {
         index: Conviction(index, state.log_index, Offence.RELATED_RUN, item.conviction.slot, None)

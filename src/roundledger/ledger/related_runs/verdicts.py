@@ -6,6 +6,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import includes_false_pass, list_pardons
+from roundledger.ledger.audits.probation import leads_to_probation
 from roundledger.ledger.related_runs.state import ImportedVerdict
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.history import Conviction, Offence
@@ -59,7 +60,7 @@ def _iterate_own_verdicts(state: LedgerState) -> Iterable[KeyVerdict]:
                 invite_id=participant.invite_id,
                 invite_key=participant.audits.invite_key,
                 is_inherited=participant.has_fixed_index and state.manifest.parent is not None,
-                is_on_probation=state.audits.is_on_probation(index),
+                is_on_probation=leads_to_probation(state, conviction),
                 is_pardoned=_has_inherited_pardon(state, index, conviction.log_index),
                 run_id=state.run_id,
             )

@@ -6,6 +6,7 @@ See journal/probation.md.
 from collections.abc import Iterator
 
 from roundledger.protocol import orders
+from roundledger.protocol.history import Conviction
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
 from tests.oracle.frozen.audits.pardons import end_conviction, has_unsettled_work
@@ -51,6 +52,23 @@ def start_probation(state: LedgerState, index: ParticipantIndex) -> None:
     probation = state.audits.probations[index]
     probation.status, probation.start_index = ProbationStatus.ACTIVE, state.log_index
     probation.needs_trial = True
+
+
+def leads_to_probation(state: LedgerState, conviction: Conviction) -> bool:
+    """Return whether the key's probation is pending or active, and follows `conviction`."""
+    index = conviction.participant_index
+    if state.audits.is_on_probation(index):
+        return conviction == state.audits.pardons[index][-1].conviction
+    is_pending = state.audits.get_probation_status(index) is ProbationStatus.PENDING
+    return is_pending and conviction == state.convictions[index]
+
+
+def has_inherited_probation(state: LedgerState, index: ParticipantIndex) -> bool:
+    actions = (order.body.action for order in state.orders)
+    return any(
+        isinstance(action, InheritProbation) and action.probation.participant_index == index
+        for action in actions
+    )
 
 
 def check_inherited_probation(state: LedgerState, inherited: InheritedProbation) -> None:

@@ -36,7 +36,7 @@ class ImportedVerdict(Struct):
     log_index: LogIndex
     # It convicts its key when that enrolls.
     is_pending: bool
-    # An ancestor has ended the conviction by a probation, which a restore may have lost.
+    # An ancestor has granted a probation for it, which a restore may have lost.
     is_probation: bool = False
 
 
