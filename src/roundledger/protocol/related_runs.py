@@ -16,6 +16,7 @@ from roundledger.protocol.manifest import (
     SignedManifest,
     compute_run_id,
 )
+from roundledger.protocol.nodes import RemoveNode
 from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import NamedStatement, PublicKey, Signed
 
@@ -55,9 +56,16 @@ class VerdictNotice(NamedStatement, frozen=True, kw_only=True):
     finalization: Finalization | None = None
     is_retired: bool = False
     key_replacements: tuple[Signed[Order], ...] = ()
+    # The run's `remove_node` orders.
+    removals: tuple[Signed[Order], ...] = ()
     # The run's own, pardoned or not, and those that it has logged from related runs.
     verdicts: tuple[KeyVerdict, ...] = ()
     withdrawals: tuple[Withdraw, ...] = ()
+
+    @property
+    def removed_names(self) -> set[str]:
+        actions = (order.body.action for order in self.removals)
+        return {item.node.name for item in actions if isinstance(item, RemoveNode)}
 
 
 class VerdictReport(NamedRecord, frozen=True, kw_only=True):

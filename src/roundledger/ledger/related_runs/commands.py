@@ -150,6 +150,8 @@ def _judge_command(state: LedgerState, command: RecordReport | RecordClosing) ->
         effect = _judge_report(state, command.report)
         replacement_count = len(command.report.notice.body.key_replacements)
         is_new = replacement_count > related.key_replacement_counts.get(effect.run_id, 0)
+        removed_names = command.report.notice.body.removed_names
+        is_new |= not removed_names.issubset(related.removed_names.get(effect.run_id, ()))
     else:
         effect = _judge_closing(state, command.closing.body)
         is_new = effect.run_id not in related.closings
@@ -171,6 +173,9 @@ def apply_related_command(state: LedgerState, command: RecordReport | RecordClos
         replacements = command.report.notice.body.key_replacements
         if additions := command.report.notice.body.additions:
             related.additions[effect.run_id] = additions
+        if names := command.report.notice.body.removed_names:
+            names.update(related.removed_names.get(effect.run_id, ()))
+            related.removed_names[effect.run_id] = tuple(sorted(names))
     else:
         replacements = command.closing.body.certificate.finalization.key_replacements
         related.closings[effect.run_id] = command.closing

@@ -110,6 +110,7 @@ class VerdictNoticeService:
             finalization=finalization,
             is_retired=state.is_retired,
             key_replacements=list_key_replacements(state),
+            removals=state.nodes.removals,
             verdicts=self._applier.memoize("verdicts", lambda: list_verdicts(state)),
             withdrawals=list_withdrawals(state),
         )
