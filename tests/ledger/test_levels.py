@@ -126,3 +126,16 @@ def test_header_of_the_other_level_fills_no_slot_and_gets_no_verdict(host_index)
     verdict = Verdict(false, (), SlotResult(DIGEST, b"\xff" * 32))
     assert "another level" in fleet.apply_command(entries.RecordVerdict(verdict)).rejection
     assert round_.has_contribution(host_index) and not state.convictions
+
+
+@pytest.mark.parametrize(("index", "work_factor"), [(FAST[0], 4), (SLOW[0], 1)])
+def test_final_fake_costs_its_executor_the_steps_of_its_level(index, work_factor):
+    fleet = ComparedFleet()
+    header = fleet.build_header(fleet.open_round(2), index)
+    fleet.run_rounds(2)
+    facts = fleet.state.participants[index].audits
+    step_count = facts.executed_step_count
+    verdict = Verdict(header, (), SlotResult(b"1" * 32, DIGEST))
+    fleet.apply_command(entries.RecordVerdict(verdict, entries.FinalSlot((DIGEST,), ())))
+    assert len(fleet.state.advisories) == 1
+    assert step_count == (1 + work_factor) * facts.executed_step_count > 0

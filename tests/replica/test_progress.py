@@ -1,28 +1,20 @@
 """Tokens, the learning rate and rankings follow from the rounds, also across amendments."""
 
 from collections import Counter
-from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from roundledger.harness.behaviors import Equivocate
-from roundledger.ledger.registry import Registry
-from roundledger.ledger.related_runs.state import RelatedRuns
-from roundledger.ledger.table.layout import PARTICIPANT
 from roundledger.protocol.amendments import TrainingChange
 from roundledger.protocol.api.browsing import PageRead
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.rankings import LIST_RANKINGS
 from roundledger.protocol.api.reads import GET_STATUS
-from roundledger.protocol.contributions import Slot
-from roundledger.protocol.history import Advisory
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.orders import AmendSchedule, AmendTraining, Order
 from roundledger.protocol.schedule import Schedule
-from roundledger.server.replica.admission.rankings import rank_participants
 from tests.client.scenarios import (
     ROUND_MS,
     build_decoder_recipe,
@@ -97,19 +89,3 @@ def test_status_and_rankings_count_the_steps_of_each_round():
     )
     assert [astuple(item)[:4] for item in whole.rankings] == expected and audited
     assert (page.total_count, page.rankings) == (len(expected), whole.rankings[1:3])
-
-
-def test_rankings_leave_out_a_final_fake_of_a_key_that_has_returned():
-    participants = np.zeros(2, PARTICIPANT)
-    participants["participant_index"], participants["executed_step_count"] = (4, 7), (10, 9)
-    state = SimpleNamespace(
-        table=SimpleNamespace(participants=participants),
-        manifest=SimpleNamespace(recipe=build_decoder_recipe()),
-        training_amendments=(),
-        registry=Registry(),
-        related=RelatedRuns([]),
-        convictions={},
-        advisories=[Advisory(1, Slot(3, bytes(32), 7), executor_index=4)],
-    )
-    assert rank_participants(state) == [[1, 7, 9, 0], [2, 4, 8, 0]]
-    assert participants["executed_step_count"].tolist() == [10, 9]

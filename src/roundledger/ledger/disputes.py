@@ -25,15 +25,16 @@ from roundledger.ledger.state import (
     RejectedCommandError,
 )
 from roundledger.ledger.takedowns import has_removed_data
-from roundledger.protocol.amendments import hash_training
+from roundledger.protocol.amendments import get_work_factor, hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.progress import get_local_steps
 
 
 def list_header_records(state: LedgerState, header: Header) -> list[Contribution]:
@@ -300,6 +301,13 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("the header is already settled")
 
 
+def _withdraw_credit(state: LedgerState, fake: SignedHeader) -> None:
+    training = select_header_training(state, fake)
+    step_count = get_local_steps(state.manifest.recipe, training, fake.body.slot.round_number)
+    facts = state.participants[fake.body.executor_index].audits
+    facts.executed_step_count -= step_count * get_work_factor(training)
+
+
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     check_verdict(state, command)
     verdict, header = command.verdict, command.verdict.header.body
@@ -309,6 +317,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
+        _withdraw_credit(state, verdict.header)
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = list_header_records(state, header), _is_header_false(verdict)

@@ -2,15 +2,16 @@
 
 from collections.abc import Iterable, Iterator
 
-from roundledger.protocol.amendments import hash_training
+from roundledger.protocol.amendments import get_work_factor, hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.progress import get_local_steps
 from tests.oracle.frozen.audits import hooks as audit_hooks
 from tests.oracle.frozen.audits.final_audits import discard_settled_audits, has_final_audit
 from tests.oracle.frozen.audits.pardons import (
@@ -303,6 +304,13 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("the header is already settled")
 
 
+def _withdraw_credit(state: LedgerState, fake: SignedHeader) -> None:
+    training = state.amendments.select_header(fake).training
+    step_count = get_local_steps(state.manifest.recipe, training, fake.body.slot.round_number)
+    facts = state.participants[fake.body.executor_index].audits
+    facts.executed_step_count -= step_count * get_work_factor(training)
+
+
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     check_verdict(state, command)
     verdict, header = command.verdict, command.verdict.header.body
@@ -312,6 +320,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
+        _withdraw_credit(state, verdict.header)
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = _list_contributions(state, header), _is_header_false(verdict)

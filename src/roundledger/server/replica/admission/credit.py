@@ -4,7 +4,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.amendments import compute_work_size, select_training
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.inheritance import AncestorKey, Credit, Inheritance
 
@@ -19,11 +18,6 @@ def count_steps(state: LedgerState) -> NDArray[np.int64]:
         (index, key.credit.executed_step_count, key.credit.audited_step_count)
         for index, key in inherited.items()
     ]
-    for item in state.advisories:
-        # An advisory does not tell the level, so a fake costs the steps of the upper one.
-        training = select_training(state.training_amendments, item.slot.round_number)
-        step_count = compute_work_size(state.manifest.recipe, training).upper_steps
-        parts.append((item.executor_index, -step_count, 0))
     columns = np.concatenate([np.stack(own), np.array(parts, np.int64).reshape(-1, 3).T], axis=1)
     indexes, positions = np.unique(columns[0], return_inverse=True)
     sums = np.zeros((2, len(indexes)), np.int64)
