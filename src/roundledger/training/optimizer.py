@@ -2,7 +2,8 @@
 
 Every quantity is an integer below 2 ** 52. The kernel holds them in float64, where sums and
 products are exact and the floor of a quotient or square root equals the integer result, because
-integer division and square roots do not vectorize.
+integer division and square roots do not vectorize. Small moments, as under the norm cap of large
+models, are as exact in float32. See journal/narrow-moments.md.
 """
 
 import numpy as np
@@ -13,7 +14,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.schedule import compute_rate_ppm
 from roundledger.training.codecs.base import EPSILON, Accumulator, Int32Array
 from roundledger.training.intrinsics import prefer_wide_vectors
-from roundledger.training.jit import jit
+from roundledger.training.jit import jit, jit_inline
 
 Int16Array = NDArray[np.int16]
 
@@ -33,6 +34,21 @@ DECAY_FRACTION_BITS = 28
 # That is a float64 with a smaller exponent bias and without the last 42 of its 52 fraction bits.
 _DROPPED_BITS = 42
 _BIAS_DIFFERENCE = 1022 << 10
+# The same for float32.
+_NARROW_DROPPED_BITS = 13
+_NARROW_BIAS_DIFFERENCE = 126 << 10
+_NARROW_ROUNDING = (1 << 12) - (_NARROW_BIAS_DIFFERENCE << _NARROW_DROPPED_BITS)
+# Below these limits, a scaled total, a mean's square and a moment are under 2 ** 22.
+_NARROW_NUMERATOR_LIMIT = 2**22
+_NARROW_MEAN_LIMIT = 2**11 - 1
+_NARROW_PACKED_LIMIT = 23 << 10
+# One large value makes this many parameters take float64.
+_GROUP_PARAMETERS = 256
+
+# The packed first and second moments of a group.
+_Moments = tuple[Int16Array, Int16Array]
+# Its unrounded first moments, and the integer square roots of its unrounded second ones.
+_Terms = tuple[Int32Array, Int32Array]
 
 
 def scale_rates(recipe: Recipe, step_number: int) -> tuple[int, int]:
@@ -65,6 +81,99 @@ def _divide_rounded(numerator: float, denominator: float) -> float:
     return float(np.floor((numerator + (np.floor(denominator / 2) + 0.5)) * (1 / denominator)))
 
 
+@jit_inline
+def _pack_narrow(magnitude: np.float32) -> np.int32:
+    bits = np.int32(np.float32(magnitude).view(np.int32) + _NARROW_ROUNDING)
+    return max(np.int32(bits >> _NARROW_DROPPED_BITS), np.int32(0))
+
+
+@jit_inline
+def _unpack_narrow(packed: np.int32) -> np.float32:
+    bits = np.int32((packed + _NARROW_BIAS_DIFFERENCE) << _NARROW_DROPPED_BITS)
+    return np.float32(np.floor(bits.view(np.float32)))
+
+
+@jit_inline
+def _divide_narrow(numerator: np.float32, denominator: int) -> np.float32:
+    """Like `_divide_rounded`, while the magnitude of the offset numerator is below 2 ** 22."""
+    offset, factor = np.float32(denominator // 2 + 0.5), np.float32(1 / denominator)
+    return np.float32(np.floor((numerator + offset) * factor))
+
+
+@jit_inline
+def _is_narrow(totals: Accumulator, update_count: int, moments: _Moments) -> bool:
+    """Return whether `_update_narrow` is exact for these values."""
+    prefer_wide_vectors()
+    firsts, seconds = moments
+    low, high = totals[0], totals[0]
+    for index in range(len(totals)):
+        low, high = min(low, totals[index]), max(high, totals[index])
+    first_peak, second_peak = np.uint16(0), np.uint16(0)
+    for index in range(len(totals)):
+        first_peak = max(first_peak, np.uint16(abs(firsts[index])))
+        second_peak = max(second_peak, np.uint16(seconds[index]))
+    numerator = MEAN_MULTIPLIER * max(-int(np.int64(low)), int(np.int64(high))) + update_count
+    return bool(
+        (numerator < min(_NARROW_NUMERATOR_LIMIT, _NARROW_MEAN_LIMIT * update_count))
+        & (first_peak < _NARROW_PACKED_LIMIT)
+        & (second_peak < _NARROW_PACKED_LIMIT)
+    )
+
+
+@jit_inline
+def _update_narrow(
+    totals: Accumulator, update_count: int, second_rounds: int, moments: _Moments, terms: _Terms
+) -> None:
+    """Like `_update_wide`, in float32, of which a vector has twice as many."""
+    prefer_wide_vectors()
+    (firsts, seconds), (numerators, roots) = moments, terms
+    for index in range(len(totals)):
+        total = np.float32(np.int32(totals[index]))
+        mean = _divide_narrow(np.float32(MEAN_MULTIPLIER) * total, update_count)
+        first = _unpack_narrow(np.int32(abs(firsts[index])))
+        first = -first if firsts[index] < 0 else first
+        first += _divide_narrow(mean - first, FIRST_MOMENT_ROUNDS)
+        second = _unpack_narrow(np.int32(seconds[index]))
+        second += _divide_narrow(mean * mean - second, second_rounds)
+        numerators[index], roots[index] = np.int32(first), np.int32(np.sqrt(second))
+        packed_first = _pack_narrow(np.abs(first))
+        firsts[index] = -packed_first if first < 0 else packed_first
+        seconds[index] = _pack_narrow(second)
+
+
+@jit_inline
+def _update_wide(
+    totals: Accumulator, update_count: int, second_rounds: int, moments: _Moments, terms: _Terms
+) -> None:
+    prefer_wide_vectors()
+    (firsts, seconds), (numerators, roots) = moments, terms
+    for index in range(len(totals)):
+        mean = _divide_rounded(MEAN_MULTIPLIER * float(totals[index]), float(update_count))
+        first = _unpack_magnitude(abs(firsts[index]))
+        first = -first if firsts[index] < 0 else first
+        first += _divide_rounded(mean - first, float(FIRST_MOMENT_ROUNDS))
+        second = _unpack_magnitude(seconds[index] & 0xFFFF)
+        second += _divide_rounded(mean * mean - second, float(second_rounds))
+        numerators[index], roots[index] = np.int32(first), np.int32(np.sqrt(second))
+        packed_first = _pack_magnitude(abs(first))
+        firsts[index] = -packed_first if first < 0 else packed_first
+        seconds[index] = _pack_magnitude(second)
+
+
+@jit_inline
+def _write_steps(
+    terms: _Terms, rate: int, decay: int, weights: Int32Array, steps: Int32Array
+) -> None:
+    prefer_wide_vectors()
+    numerators, roots = terms
+    decay_factor = decay / (1 << (DECAY_FRACTION_BITS - RATE_FRACTION_BITS))
+    for index in range(len(steps)):
+        step = np.floor(float(rate) * float(numerators[index]) / (float(roots[index]) + EPSILON))
+        # The decay is part of the delta, so that applying a delta remains an invertible addition.
+        step -= np.floor(decay_factor * weights[index])
+        steps[index] = _divide_rounded(step, float(1 << RATE_FRACTION_BITS))
+
+
 @jit
 def compute_steps(
     totals: Accumulator,
@@ -82,22 +191,16 @@ def compute_steps(
     """
     prefer_wide_vectors()
     steps = np.empty(len(totals), np.int32)
-    decay_factor = decay / (1 << (DECAY_FRACTION_BITS - RATE_FRACTION_BITS))
-    second_rounds = float(min(step_number, SECOND_MOMENT_ROUNDS))
-    for index in range(len(totals)):
-        mean = _divide_rounded(MEAN_MULTIPLIER * float(totals[index]), float(update_count))
-        first = _unpack_magnitude(abs(first_moments[index]))
-        first = -first if first_moments[index] < 0 else first
-        first += _divide_rounded(mean - first, float(FIRST_MOMENT_ROUNDS))
-        second = _unpack_magnitude(second_moments[index] & 0xFFFF)
-        second += _divide_rounded(mean * mean - second, second_rounds)
-        step = np.floor(rate * first / (np.floor(np.sqrt(second)) + EPSILON))
-        # The decay is part of the delta, so that applying a delta remains an invertible addition.
-        step -= np.floor(decay_factor * weights[index])
-        steps[index] = _divide_rounded(step, float(1 << RATE_FRACTION_BITS))
-        packed_first = _pack_magnitude(abs(first))
-        first_moments[index] = -packed_first if first < 0 else packed_first
-        second_moments[index] = _pack_magnitude(second)
+    terms = np.empty(_GROUP_PARAMETERS, np.int32), np.empty(_GROUP_PARAMETERS, np.int32)
+    second_rounds = min(step_number, SECOND_MOMENT_ROUNDS)
+    for start in range(0, len(totals), _GROUP_PARAMETERS):
+        group = slice(start, start + _GROUP_PARAMETERS)
+        moments = first_moments[group], second_moments[group]
+        if _is_narrow(totals[group], update_count, moments):
+            _update_narrow(totals[group], update_count, second_rounds, moments, terms)
+        else:
+            _update_wide(totals[group], update_count, second_rounds, moments, terms)
+        _write_steps(terms, rate, decay, weights[group], steps[group])
     return steps
 
 
