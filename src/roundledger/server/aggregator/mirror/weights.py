@@ -82,21 +82,21 @@ class WeightsPublisher:
         part_count = count if count <= MAX_UNDIVIDED_PARAMETERS else PART_PARAMETERS
         commit = await self._store.load_commit(round_number)
 
-        async def obtain_values() -> Int32Array:
-            """Other work may evict them, so that it never waits for an upload."""
-            if not cached:
-                with scope_leases():
-                    cached.append(await self._weights.copy_weights(commit))
-                    if stripe.holds_one_state:
-                        stripe.memory.add_cached_array(stripe.index, cached[0], cached.clear)
-            return cached[0]
+        async def encode_part(start: int) -> tuple[bytes, bytes]:
+            """Other work may evict the weights during any wait, so it never awaits an upload."""
+            while True:
+                if not cached:
+                    with scope_leases():
+                        cached.append(await self._weights.copy_weights(commit))
+                        if stripe.holds_one_state:
+                            stripe.memory.add_cached_array(stripe.index, cached[0], cached.clear)
+                async with self._pacer.schedule_bulk_step():
+                    if cached:
+                        return await asyncio.to_thread(_encode_part, cached[0][start:][:part_count])
 
         async def publish_part(start: int) -> MirrorObject:
             async with part_lock:
-                part = (await obtain_values())[start : start + part_count]
-                async with self._pacer.schedule_bulk_step():
-                    data, digest = await asyncio.to_thread(_encode_part, part)
-                del part
+                data, digest = await encode_part(start)
             name = bucket.build_name(round_number, "part", digest)
             # Parts of equal weights have one name.
             if digest not in written_digests:
