@@ -1,6 +1,7 @@
 """What the screens measure, and a member whose statistics are wrong."""
 
 from collections import Counter
+from contextlib import AsyncExitStack
 
 import numpy as np
 import pytest
@@ -10,11 +11,13 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.entries import Entry, RecordScreens
 from roundledger.protocol.manifest import MILLION, AuditPolicy
 from roundledger.protocol.orders import AmendAuditPolicy
+from roundledger.server.aggregator import pacing
 from roundledger.server.aggregator.derive import leverages
 from roundledger.server.aggregator.endpoints import StatisticsReply
+from roundledger.server.aggregator.store.catalog import RoundTask
 from roundledger.training.codecs import create_codec
 from roundledger.training.leverage import measure_leverages
-from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.simulation.loop import wait_until
 
@@ -85,3 +88,20 @@ async def test_a_fully_audited_round_is_measured_once_despite_a_rollback(
                 "in a second pass" if is_measurer_down else "while summing": HOST_COUNT
             }
     assert measured_counts["in a second pass"] == HOST_COUNT * is_measurer_down
+
+
+@run_simulated
+async def test_a_backup_that_waits_for_the_archiver_delays_no_screen(monkeypatch):
+    monkeypatch.setattr(pacing, "MAX_ATTACHED_PARAMETER_COUNT", 0)
+    cluster = await Cluster(12, screen_count=2, archive=create_archive()).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    async with AsyncExitStack() as stack:
+        for node in cluster.nodes.values():
+            store = node.members[0].store
+            # The archiver holds this lock during its requests.
+            await stack.enter_async_context(store.history.lock_round(1))
+            store.catalog.request_task(1, RoundTask.BACK_UP_SUM)
+            store.changes.notify()
+        await cluster.run_rounds(1)
+        await wait_until(lambda: cluster.state.rounds[2].audits.is_screened)

@@ -148,8 +148,7 @@ class StatisticsProvider:
             # The collector keeps a sum and optimizer moments in memory, so it starts only now.
             await self._pacer.wait_for_distribution()
             moments = await self._copy_moments(commit.round_number - 1)
-            async with self._pacer.schedule_bulk_step():
-                stripe_sum = await self._sums.load_sum(commit)
+            stripe_sum = await self._sums.load_sum(commit)  # No bulk step may await the archive.
             collector = StatisticsCollector(stripe.recipe, stripe.index, stripe_sum, moments, seed)
             async for indexes, payloads in store.iterate_payloads(commit):
                 batch = [host_indexes[index] for index in indexes]

@@ -187,7 +187,8 @@ async def back_up_stored_sum(
 ) -> None:
     """Use the sum that was kept for rollbacks. Without it, the updates are added again later."""
     try:
-        async with pacer.schedule_bulk_step(), store.history.lock_round(round_number):
+        # The archiver holds that lock during its requests, and screens need the bulk steps.
+        async with store.history.lock_round(round_number), pacer.schedule_bulk_step():
             commit = (await store.history.read_index(round_number)).commit
             is_due = sums.holds(commit) and not await store.backups.has_backup(commit)
             if is_due and await store.backups.is_sum_sufficient(commit):
