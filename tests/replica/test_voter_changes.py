@@ -11,7 +11,12 @@ from roundledger.owner.servers.lost_replicas import declare_lost
 from roundledger.owner.servers.replica_changes import ReplicaChanger
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
-from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
+from roundledger.protocol.api.related_runs import (
+    GET_VERDICTS,
+    SUBMIT_VERDICTS,
+    ReportRequest,
+    VerdictsRead,
+)
 from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentRequest
 from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.history import ChainLink
@@ -19,13 +24,14 @@ from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import Order, Pause, Withdraw
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.node_table import write_node_set
+from roundledger.server.replica.leader import related_runs
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.verify.evidence.certificates import verify_certificate
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.nodes import build_addition, build_removal, build_voter_change
-from tests.support.related_runs import build_successor
+from tests.support.related_runs import build_successor, sign_report
 from tests.support.runs import build_test_run, derive_key
 
 
@@ -240,6 +246,29 @@ async def test_descendant_leaves_a_removed_replica_that_repeats_its_last_report(
     await child.wait_for_state(
         lambda state: withdrawal in state.related.ancestors[0].status.withdrawals, timeout_ms=30_000
     )
+
+
+@simulate
+async def test_descendant_refuses_the_certificate_of_a_removed_node(parent):
+    finalization = (await parent.finalize_round()).finalization
+    await parent.issue_action(Pause())
+    urls = {f"https://replica-{index}.invalid": f"replica-{index}" for index in range(3)}
+    child = ChangingCluster(parent.loop, build_successor(parent.keyed_run, finalization, urls))
+    child.related_nodes = {url: (parent.network, name) for url, name in urls.items()}
+    child.start_nodes()
+    await child.wait_for_state(lambda state: state.related.ancestors[0].status)
+
+    with patch.object(related_runs, "revoke_node_certificate") as revoke:
+        await parent.issue_action(build_addition("aggregator-7"))
+        await parent.issue_action(build_removal("aggregator-7"))
+        await wait_until(lambda: revoke.called)
+
+    revoke.assert_called_with(parent.run.manifest.owner_key, parent.run.run_id, "aggregator-7")
+    # Former keys of the replicas must not be able to cut off the present nodes.
+    order = derive_key("replica", 0).sign(parent.run.run_id, Order(9, build_removal("replica-1")))
+    report = sign_report(parent.keyed_run, removals=(order,))
+    with pytest.raises(InvalidRequestError, match="signature"):
+        await child.session.call_replica(SUBMIT_VERDICTS, ReportRequest(report))
 
 
 @simulate

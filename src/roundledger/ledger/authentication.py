@@ -70,7 +70,8 @@ def verify_command_signatures(run: Run, state: LedgerState, command: entries.Com
             # The transition checks that this run id is that of an ancestor or a successor.
             other = verify_manifest(report.manifest, report.manifest.body.owner_key)
             notice = verify_cosignatures(other, report.notice, report.notice.body.key_replacements)
-            for order in notice.finalization.signed_orders if notice.finalization else ():
+            orders = notice.finalization.signed_orders if notice.finalization else ()
+            for order in (*orders, *notice.removals):
                 verify_signature(other.run_id, order, other.manifest.owner_key)
         case entries.RecordClosing(closing):
             manifest = closing.body.certificate.manifest.body

@@ -12,6 +12,7 @@ from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.related_runs.ancestors import count_own_ancestors
 from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
 from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.network.tls import revoke_node_certificate
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
 from roundledger.protocol.digests import Digest
@@ -58,6 +59,14 @@ def _iterate_added_urls(state: LedgerState, run_ids: Iterable[Digest]) -> Iterat
                     yield action.node.url
 
 
+def _refuse_removed_nodes(state: LedgerState) -> None:
+    owner_keys = {item.link.run_id: item.owner_key for item in state.related.ancestors}
+    for run_id, names in state.related.removed_names.items():
+        owner_key = owner_keys.get(Digest(run_id), state.manifest.owner_key)
+        for name in names:
+            revoke_node_certificate(owner_key, run_id, name)
+
+
 def _iterate_sources(state: LedgerState) -> Iterator[_Source]:
     """A replica contacts only URLs that its own owner has signed."""
     related = state.related
@@ -98,6 +107,8 @@ class RelatedRunPoller:
                 message = f"cannot log an ancestor's closing statement: {error}"
                 self._context.problems.report_problem(PROBLEM_CODE, message)
         sources = list(_iterate_sources(self._state)) if is_leading else []
+        if sources:
+            _refuse_removed_nodes(self._state)
         for source in [item for item in self._failure_counts if item not in sources]:
             self._record_answer(source)
         await run_concurrently(
