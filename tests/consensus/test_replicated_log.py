@@ -47,6 +47,43 @@ async def test_new_leader_serves_within_600_ms(cluster):
         await cluster.commit(b"x")
 
 
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("seed", range(5))
+def test_leader_that_refuses_calls_is_replaced_before_the_election_timeout(replica_count, seed):
+    cluster = Cluster(replica_count, seed)
+
+    async def run_scenario():
+        leader, *_ = await cluster.wait_until_settled()
+        leader.crash()
+        async with asyncio.timeout(0.2):
+            await cluster.commit(b"x")
+
+    cluster.loop.run(run_scenario())
+
+
+async def stall_leader(cluster, duration_ms):
+    """Return whether it still leads the same term afterwards."""
+    leader, *_ = await cluster.wait_until_settled()
+    term = leader.log.term
+    leader.process.pause()
+    await asyncio.sleep(duration_ms / 1000)
+    leader.process.resume()
+    await cluster.commit(b"x")
+    return leader.log.term == term
+
+
+@simulate(3)
+async def test_leader_that_only_misses_heartbeats_keeps_its_term(cluster):
+    for _ in range(10):
+        assert await stall_leader(cluster, 140)
+
+
+@pytest.mark.xfail(strict=True, reason="followers cannot tell a long stall from a lost machine")
+@simulate(3)
+async def test_leader_that_stalls_beyond_the_election_timeout_keeps_its_term(cluster):
+    assert await stall_leader(cluster, 2 * cluster.settings.election_timeout_ms)
+
+
 @simulate(5)
 async def test_repeated_leader_deaths_do_not_lengthen_failover(cluster):
     for _ in range(8):

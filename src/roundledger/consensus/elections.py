@@ -1,7 +1,9 @@
 """How a replica campaigns and votes."""
 
 from roundledger.consensus.leadership import Leadership
+from roundledger.consensus.membership import NO_QUORUM
 from roundledger.consensus.messages import (
+    AppendRequest,
     Envelope,
     HardState,
     Incarnation,
@@ -21,6 +23,16 @@ class ElectionRules(ReplicaCore):
         """Campaign at the request of the leader of `term`, who would defeat a pre-vote."""
         if term == self.term and isinstance(self.role, Following) and self._may_campaign():
             self._start_campaign(is_pre_vote=False)
+
+    def suspect_leader(self, latest_request: AppendRequest) -> None:
+        """Report that the sender of `latest_request` has since refused a call, as if it had died.
+
+        The campaign waits until the other followers can have found the same. Any later request of
+        the leader undoes this.
+        """
+        if isinstance(self.role, Following) and self.role.latest_request is latest_request:
+            self.role.heard_ms = NO_QUORUM
+            self.timer.expire_after(latest_request.round_trip_ms)
 
     def _may_campaign(self) -> bool:
         membership, own = self.log.membership, self.own

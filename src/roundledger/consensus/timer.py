@@ -55,6 +55,14 @@ class ElectionTimer:
         self._silence_ms = 0
         self._deadline_ms = self._random.randint(self.timeout_ms, max_timeout_ms) + extra_ms
 
+    def has_just_missed_heartbeat(self) -> bool:
+        """Return whether the latest tick was the first to end a whole interval of silence."""
+        return self._silence_ms == 2 * self._settings.heartbeat_interval_ms
+
+    def expire_after(self, delay_ms: int) -> None:
+        """Shorten the present timeout to the first tick that is more than `delay_ms` away."""
+        self._deadline_ms = min(self._deadline_ms, self._silence_ms + delay_ms + 1)
+
     def is_restart_recent(self) -> bool:
         """Return whether the replies to requests from the latest restart may still be in flight."""
         return self._silence_ms < self.timeout_ms // 2

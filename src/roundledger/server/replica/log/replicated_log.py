@@ -19,6 +19,7 @@ from roundledger.consensus.messages import (
     PeerMessage,
     VoteReply,
 )
+from roundledger.consensus.replica import Following
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
@@ -317,8 +318,16 @@ class ReplicatedLog(LogView):
                 self._core.yield_leadership()
             self._core.tick(get_monotonic_ms())
             self._flush_core()
+            role = self._core.role
+            if isinstance(role, Following) and self._core.timer.has_just_missed_heartbeat():
+                self._tasks.create_task(self._probe_leader(role.latest_request))
             await asyncio.sleep(tick_seconds)
         raise self._fatal_error
+
+    async def _probe_leader(self, latest_request: AppendRequest) -> None:
+        index, timeout_ms = latest_request.sender.replica_index, self._settings.election_timeout_ms
+        if self.router.is_connected(index) and await self.router.is_refusing(index, timeout_ms):
+            self._core.suspect_leader(latest_request)
 
     async def _send_requests(self) -> None:
         """Send the proposals and read barriers of one pass of the event loop together."""

@@ -7,6 +7,7 @@ longest log and one broken connection would block every cold quorum.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -63,6 +64,13 @@ class MessageRouter:
     def is_connected(self, replica_index: int) -> bool:
         """Return whether direct calls to that replica and from it are thought to work."""
         return replica_index not in self._relays and replica_index not in self._unreaching_indexes
+
+    async def is_refusing(self, peer_index: int, timeout_ms: int) -> bool:
+        """Return whether a call fails within `timeout_ms`, as it does if the process has ended."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_ms / 1000):
+                return not await self._probe_route(peer_index, peer_index, 2 * timeout_ms)
+        return False
 
     async def count_connections(self, timeout_ms: int) -> int:
         """Return the number of peers that relay a probe of this replica back to it."""
