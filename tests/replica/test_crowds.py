@@ -7,6 +7,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.encoding import encode
+from roundledger.server.replica import liveness
 from roundledger.server.replica.api import status
 from roundledger.server.replica.leader import entry_checks
 from roundledger.server.replica.state import applier
@@ -83,3 +84,21 @@ async def test_status_shares_a_scan_of_the_fleet_until_it_expires(cluster):
         third = await cluster.fetch_status(name)
     assert second.host_count == first.host_count + 1
     assert [item.useful_share for item in (first, second, third)] == [0.1, 0.1, 0.2]
+
+
+@simulate(round_ms=100_000)
+async def test_long_round_spaces_state_checks_and_presence_reports(cluster):
+    name = cluster.list_follower_names()[0]
+    replica, report_times_ms = cluster.nodes[name], []
+    replica._liveness.view_listeners.append(lambda: report_times_ms.append(get_monotonic_ms()))
+    await asyncio.sleep(20)
+    check_indexes, report_times_ms[:] = set(), []
+
+    with patch.object(liveness, "compute_batching_ms", return_value=400):
+        for index in range(1_000):
+            replica._liveness.add_presences([index % 2])
+            check_indexes.add(replica._checker.confirmed_index)
+            await asyncio.sleep(0.02)
+
+    assert 2 <= len(check_indexes) <= 3
+    assert 150 < len(report_times_ms) <= 201

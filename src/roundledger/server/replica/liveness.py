@@ -5,7 +5,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
-from roundledger.planning.intervals import scale_timeout_ms
+from roundledger.ledger.state import LedgerState
+from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.replies import RequestError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_REPORT_LIVENESS, LeaderView, LivenessReport
@@ -15,15 +16,18 @@ from roundledger.server.replica.presence import PresenceTable
 MIN_REPORT_INTERVAL_MS = 10
 VIEW_INTERVAL_MS = 250
 FULL_REPORT_INTERVAL_MS = 750
+# The leader draws audits only once per batching interval.
+REPORTS_PER_BATCH = 4
 
 
 class PollTracker(ABC):
     """Reports who polls this process. Presences are packed."""
 
-    def __init__(self, interval_ms: int) -> None:
+    def __init__(self, state: LedgerState, interval_ms: int) -> None:
         """Without news, a report is due after `interval_ms`."""
         self.view = LeaderView()
         self.view_listeners: list[Callable[[], None]] = []
+        self._state = state
         self._interval_ms = interval_ms
         # Of the polls in progress.
         self._poll_counts: dict[int, int] = {}
@@ -70,7 +74,8 @@ class PollTracker(ABC):
             if not await self._send_report(presences):
                 self._reported_number = None
                 self._recent_presences |= dict.fromkeys(presences)
-            await asyncio.sleep(MIN_REPORT_INTERVAL_MS / 1000)
+            spacing_ms = compute_batching_ms(self._state) // REPORTS_PER_BATCH
+            await asyncio.sleep(max(MIN_REPORT_INTERVAL_MS, spacing_ms) / 1000)
 
     @abstractmethod
     def _get_report_number(self) -> int:
@@ -82,8 +87,8 @@ class PollTracker(ABC):
 
 
 class LivenessReporter(PollTracker):
-    def __init__(self, cluster: Cluster) -> None:
-        super().__init__(scale_timeout_ms(cluster.context.run.manifest, VIEW_INTERVAL_MS))
+    def __init__(self, cluster: Cluster, state: LedgerState) -> None:
+        super().__init__(state, scale_timeout_ms(cluster.context.run.manifest, VIEW_INTERVAL_MS))
         # Whether a leader has seen this process active, and has said if it is verified.
         self.has_leader_answered = False
         self.presence = PresenceTable()

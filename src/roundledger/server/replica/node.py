@@ -126,7 +126,7 @@ class Replica:
         self._voters = VoterChanges(cluster, applier, history, self._handover)
         final_rounds = FinalRounds(run.run_id, self.log, history)
         voided = self.voided_passes = VoidedPasses(applier, history)
-        self._liveness = LivenessReporter(cluster)
+        self._liveness = LivenessReporter(cluster, self.state)
         self._leader = Leader(
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
         )

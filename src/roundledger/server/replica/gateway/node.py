@@ -104,7 +104,7 @@ class ReplicaGateway(Gateway):
 
 class _RelayedPolls(PollTracker):
     def __init__(self, gateway: Gateway, mirror: LedgerMirror) -> None:
-        super().__init__(FULL_REPORT_INTERVAL_MS)
+        super().__init__(mirror.state, FULL_REPORT_INTERVAL_MS)
         self._gateway = gateway
         self._mirror = mirror
         mirror.view_listeners.append(self._observe_view)

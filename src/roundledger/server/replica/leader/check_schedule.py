@@ -10,6 +10,7 @@ from roundledger.server.replica.state.state_checks import StateChecker
 
 POLL_INTERVAL_MS = 250
 MIN_CHECK_INTERVAL_MS = 2_000
+MIN_CHECKS_PER_ROUND = 10
 # The interval grows with the state, so that hashing takes a fixed share of each node's time.
 STATE_BYTES_PER_INTERVAL_MS = 500
 
@@ -35,6 +36,9 @@ async def request_state_checks(
     def is_check_due() -> bool:
         state_bytes = len(checker.latest.payload) if checker.latest else 0
         interval_ms = max(MIN_CHECK_INTERVAL_MS, state_bytes // STATE_BYTES_PER_INTERVAL_MS)
+        # Peers can copy the record of a final round only after a check.
+        if checker.latest and checker.latest.final_round == applier.state.final_round:
+            interval_ms = max(interval_ms, applier.state.policy.round_ms // MIN_CHECKS_PER_ROUND)
         return get_monotonic_ms() - checked_ms >= interval_ms * (1 if _is_mid_round(applier) else 2)
 
     while True:
