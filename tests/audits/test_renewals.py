@@ -57,7 +57,7 @@ def test_version_1_takes_no_renewal():
 
 def test_renewal_never_publishes_the_seed_of_the_owners_chain():
     script = start_script()
-    value_count = (len(script.keyed_run.beacon.anchors) - 1) * SEGMENT_LENGTH
+    value_count = (len(script.keyed_run.beacon.stored_values) - 1) * SEGMENT_LENGTH
     script.state.audits.beacon_position = value_count - 1
     with pytest.raises(ConfigurationError, match="chain ends"):
         build_next_renewal(script)

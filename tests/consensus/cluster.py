@@ -6,7 +6,7 @@ from random import Random
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
-from roundledger.server.replica.log.handover import Handover
+from roundledger.server.replica.log.leadership_transfer import LeadershipTransfer
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
@@ -42,10 +42,10 @@ class Replica:
         cluster.network.attach(self.name, service, self.process)
         self.process.start(self.log.run())
         transport = cluster.network.create_transport(self.name)
-        self.handover = Handover(
+        self.transfer = LeadershipTransfer(
             self.log, transport, service, lambda: 0, measure_work_ms=lambda: self.work_ms
         )
-        self.process.start(self.handover.run())
+        self.process.start(self.transfer.run())
         self.process.start(self._check_deliveries(self.log))
 
     def crash(self):

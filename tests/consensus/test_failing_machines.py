@@ -328,7 +328,7 @@ def test_leader_with_a_broken_connection_hands_over_once(replica_count):
 
 
 @simulate(3)
-async def test_replica_that_reaches_nobody_causes_no_handover(cluster):
+async def test_replica_that_reaches_nobody_causes_no_transfer(cluster):
     leader, follower, _ = await cluster.wait_until_settled()
     term = leader.log.term
     cluster.isolate(follower)

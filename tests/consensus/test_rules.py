@@ -86,7 +86,7 @@ def test_take_over_needs_a_request_of_the_current_leader():
     b.core.take_over(0)
     assert a.core.term == b.core.term == 1
     a.core.role.refuses_proposals = True
-    with pytest.raises(UnavailableError, match="handing over"):
+    with pytest.raises(UnavailableError, match="transferring its leadership"):
         a.propose("x")
 
 

@@ -43,7 +43,7 @@ def build_corruptible_node(*arguments):
         [
             (node._settings, "report_timeout_ms", 1),
             (node._keys[0], "_secret_key", bytes(64)),
-            (node._beacons[0], "anchors", node._beacons[0].anchors[:-1]),
+            (node._beacons[0], "stored_values", node._beacons[0].stored_values[:-1]),
             (node._context.run.signed_manifest, "signature", bytes(64)),
         ]
     ):

@@ -144,7 +144,7 @@ def test_distant_leader_hands_over(tmp_path):
             name = await cluster.find_leader()
             other_names = [other for other in cluster.nodes if other != name]
             cluster.links.shape_traffic([name], other_names, delay_ms=100)
-            await wait_for_log_text(test_run, name, "handing over")
+            await wait_for_log_text(test_run, name, "transferring its leadership")
             await test_run.wait_for_reply(
                 name, GET_STATUS, Read(), lambda status: status.leader_name in other_names
             )

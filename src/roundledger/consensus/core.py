@@ -71,7 +71,9 @@ class Consensus(ElectionRules, FollowerRules):
         if self.log.is_backlogged:
             raise UnavailableError("the leader's disk has not caught up with earlier entries")
         if leadership.refuses_proposals:
-            raise UnavailableError(f"the leader of term {expected_term} is handing over")
+            raise UnavailableError(
+                f"the leader of term {expected_term} is transferring its leadership"
+            )
         leadership.append_payloads(payloads)
         return self.log.last_index
 

@@ -57,7 +57,7 @@ class Leadership:
         }
         self._predecessor_nonce = predecessor_nonce
         self.is_predecessor_alive = own.nonce == predecessor_nonce
-        # While the leader hands over, so that its successor can catch up.
+        # While the leader transfers its leadership, so that its successor can catch up.
         self.refuses_proposals = False
         self._next_sequence = 1
         self._is_heartbeat_due = False

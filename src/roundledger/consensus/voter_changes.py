@@ -32,7 +32,7 @@ def plan_voter_change(
     if len(floor_indexes & voter_indexes) < membership.majority:
         return None
     learner_indexes = {item.replica_index for item in peers} - voter_indexes
-    # A leader that is to leave hands over first.
+    # A leader that is to leave transfers its leadership first.
     for kind, indexes in (
         (MembershipKind.ADD, learner_indexes.intersection(target_indexes)),
         (MembershipKind.REMOVE, voter_indexes - {*target_indexes, own.replica_index}),

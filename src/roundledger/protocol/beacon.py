@@ -34,32 +34,34 @@ class ChainDerivation(Record, frozen=True):
 class BeaconChain(Record, frozen=True):
     """The secret chain, stored as every `SEGMENT_LENGTH`-th value."""
 
-    anchors: tuple[Digest, ...]
+    stored_values: tuple[Digest, ...]
 
     def __repr__(self) -> str:
         return f"BeaconChain(commitment={self.commitment.hex()})"
 
     @property
     def commitment(self) -> Digest:
-        return self.anchors[0]
+        return self.stored_values[0]
 
     def compute_value(self, position: int) -> Digest:
         """Return the value of the `position`-th reveal, counting from 1."""
-        anchor_index = -(-position // SEGMENT_LENGTH)
-        if anchor_index >= len(self.anchors):
+        value_index = -(-position // SEGMENT_LENGTH)
+        if value_index >= len(self.stored_values):
             raise ConfigurationError(f"the beacon chain ends before position {position}")
-        return _advance_chain(self.anchors[anchor_index], anchor_index * SEGMENT_LENGTH - position)
+        return _advance_chain(
+            self.stored_values[value_index], value_index * SEGMENT_LENGTH - position
+        )
 
     def compute_derived_value(self, derivation: ChainDerivation, position: int) -> Digest:
         """Like `compute_value`, in the derived chain. `position` 0 is its commitment."""
         if position > derivation.value_count:
             raise ConfigurationError(f"the derived beacon chain ends before position {position}")
-        seed = hash_values("derived-beacon", self.anchors[-1], derivation)
+        seed = hash_values("derived-beacon", self.stored_values[-1], derivation)
         return _advance_chain(seed, derivation.value_count - position)
 
 
 def build_beacon_chain(seed: Digest, segment_count: int = DEFAULT_SEGMENT_COUNT) -> BeaconChain:
-    anchors = [seed]
+    stored_values = [seed]
     for _ in range(segment_count):
-        anchors.append(_advance_chain(anchors[-1], SEGMENT_LENGTH))
-    return BeaconChain(tuple(reversed(anchors)))
+        stored_values.append(_advance_chain(stored_values[-1], SEGMENT_LENGTH))
+    return BeaconChain(tuple(reversed(stored_values)))

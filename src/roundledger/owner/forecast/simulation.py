@@ -71,7 +71,7 @@ class FleetSimulation:
         self.workload = workload
         self.random = Random(seed)
         chain = build_beacon_chain(hash_values("model", seed), BEACON_SEGMENT_COUNT)
-        self.beacon = _CachedBeaconChain(chain.anchors)
+        self.beacon = _CachedBeaconChain(chain.stored_values)
         self.state = create_state(self._build_run(policy))
         self.planner = create_audit_planner(self.state, [self.beacon])
         self.time_ms = self.ledger_bytes = 0

@@ -52,7 +52,7 @@ from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.leader.rechecks import RecheckRequester
 from roundledger.server.replica.leader.related_runs import RelatedRunPoller
 from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.replica.log.handover import Handover
+from roundledger.server.replica.log.leadership_transfer import LeadershipTransfer
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
@@ -105,7 +105,7 @@ class Replica:
             known_commit_index=snapshot.known_link.log_index,
             origin=self._origin,
         )
-        self._handover = Handover(
+        self._transfer = LeadershipTransfer(
             self.log,
             context.transport,
             self.service,
@@ -123,7 +123,7 @@ class Replica:
         applier = self.applier = Applier(
             snapshot, context.disk, cluster, history, checker, settings
         )
-        self._voters = VoterChanges(cluster, applier, history, self._handover)
+        self._voters = VoterChanges(cluster, applier, history, self._transfer)
         final_rounds = FinalRounds(run.run_id, self.log, history)
         voided = self.voided_passes = VoidedPasses(applier, history)
         self._liveness = LivenessReporter(cluster, self.state)
@@ -196,7 +196,7 @@ class Replica:
                 self._rechecks.run,
                 RelatedRunPoller(self._cluster, self.state).run,
                 self._checker.run,
-                self._handover.run,
+                self._transfer.run,
                 self._voters.run,
                 self.log.run,
             ):
@@ -320,7 +320,7 @@ class Replica:
         await self.applier.prepare_read(read)
         for beacon in self._beacons:
             if beacon.commitment == self.state.audits.beacon_commitment:
-                seed = hash_bytes("sketch-seed", beacon.anchors[-1])
+                seed = hash_bytes("sketch-seed", beacon.stored_values[-1])
                 return nodes.SketchSeedReply(self.state.position, seed)
         raise UnavailableError(
             f"this replica lacks the beacon chain {self.state.audits.beacon_commitment.hex()}"

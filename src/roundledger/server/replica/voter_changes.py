@@ -31,7 +31,7 @@ from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.ledger_identity.markers import write_floor
 from roundledger.server.referee_orders import verify_key_generation, verify_node_record
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
-from roundledger.server.replica.log.handover import Handover
+from roundledger.server.replica.log.leadership_transfer import LeadershipTransfer
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.waiting import Batcher
@@ -50,13 +50,17 @@ _REPORT_REPLICA = define_replica_endpoint(
 
 class VoterChanges:
     def __init__(
-        self, cluster: Cluster, applier: Applier, history: HistoryStore, handover: Handover
+        self,
+        cluster: Cluster,
+        applier: Applier,
+        history: HistoryStore,
+        transfer: LeadershipTransfer,
     ) -> None:
         self._cluster = cluster
         self._log = cluster.log
         self._applier = applier
         self._history = history
-        self._handover = handover
+        self._transfer = transfer
         self._reports: Batcher[None] = Batcher(self._collect_reports)
         self._latest_reports = ReplicaReports((), 0, (), ())
 
@@ -74,7 +78,7 @@ class VoterChanges:
                 log.set_replicas(indexes, self._list_ordered_voters())
                 await self._store_floor()
                 if log.is_leaving_leader():
-                    await self._handover.leave_leadership()
+                    await self._transfer.leave_leadership()
                 is_settled = indexes == log.voter_indexes == list(state.nodes.replica_keys)
                 await asyncio.sleep((IDLE_INTERVAL_MS if is_settled else CHECK_INTERVAL_MS) / 1000)
 

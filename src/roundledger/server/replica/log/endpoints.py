@@ -80,7 +80,7 @@ class ConnectionsReply(CheckedMessage, frozen=True):
 
 class TakeOverRequest(CheckedMessage, frozen=True):
     term: Unsigned
-    # How long the successor leads before it may hand over in turn.
+    # How long the successor leads before it may transfer the leadership in turn.
     min_tenure_ms: Unsigned
     # The leader's latency. Load may make the successor as slow, but not much slower.
     latency_ms: Unsigned

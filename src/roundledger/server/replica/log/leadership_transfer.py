@@ -31,17 +31,17 @@ HOSTS_PER_MARGIN_MS = 15
 WORK_FACTOR = 2
 WAKEUPS_PER_PING = 3
 WORK_TEST_INTERVAL_MS = 5_000
-# Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
+# Load makes any leader slow. A transfer that soon leads to another has gained nothing, so the
 # next tenure is this many times longer.
 TENURE_FACTOR = 4
 MIN_TENURE_MS = 5_000
 MAX_TENURE_MS = 1_800_000
-# Within that tenure, a leader hands over only if it is slower than its predecessor was, by
+# Within that tenure, a leader yields only if it is slower than its predecessor was, by
 # `LATENCY_FACTOR` plus this many margins.
 EARLY_MARGIN_COUNT = 2
 # The leader takes no proposals while its successor catches up, for at most this long.
 TRANSFER_TIMEOUT_MS = 1_000
-# Before the first handover for a broken connection. It doubles with each further one, because the
+# Before the first transfer for a broken connection. It doubles with each further one, because the
 # successor may be unable to keep the leadership.
 MIN_CONNECTION_DELAY_MS = 3_000
 # A probe of a connection makes two round trips.
@@ -60,7 +60,7 @@ async def _take_median(measure_ms: Callable[[], Awaitable[int]]) -> int:
     return median_low(await run_concurrently(map(take_sample, range(SAMPLE_COUNT))))
 
 
-class Handover:
+class LeadershipTransfer:
     def __init__(
         self,
         log: ReplicatedLog,
@@ -106,7 +106,7 @@ class Handover:
                     await self._watch_term(self._log.term)
 
     async def leave_leadership(self) -> None:
-        """Try once to hand over to the active voter with the longest log."""
+        """Try once to transfer the leadership to the active voter with the longest log."""
         status, peer_names = self._log.get_status(), self._peer_names
         candidates = [
             (health.durable_index or 0, index)
@@ -115,7 +115,7 @@ class Handover:
         ]
         if candidates:
             request = endpoints.TakeOverRequest(status.term, MIN_TENURE_MS, PING_TIMEOUT_MS)
-            await self._hand_over(max(candidates)[1], request)
+            await self._transfer_leadership(max(candidates)[1], request)
 
     def _list_connection_states(self) -> list[bool]:
         return list(map(self._log.router.is_connected, self._log.list_unsuspended_indexes()))
@@ -136,11 +136,11 @@ class Handover:
 
     async def _watch_connections(self) -> None:
         """A follower that cannot call its leader serves nobody, and some reads need two replies."""
-        log, delay_ms, handover_ms = self._log, MIN_CONNECTION_DELAY_MS, get_monotonic_ms()
+        log, delay_ms, transfer_ms = self._log, MIN_CONNECTION_DELAY_MS, get_monotonic_ms()
         broken_ms = 0
         while True:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
-            if get_monotonic_ms() - handover_ms > 2 * MAX_TENURE_MS:
+            if get_monotonic_ms() - transfer_ms > 2 * MAX_TENURE_MS:
                 delay_ms = MIN_CONNECTION_DELAY_MS
             is_broken = log.is_ready_leader() and not all(self._list_connection_states())
             broken_ms = broken_ms + PROBE_INTERVAL_MS if is_broken else 0
@@ -148,17 +148,19 @@ class Handover:
                 continue
             term, broken_ms = log.term, 0
             if (index := await self._find_better_connected_peer()) is not None:
-                logger.warning("handing over to replica %d, which has more connections", index)
+                logger.warning(
+                    "transferring its leadership to replica %d, which has more connections", index
+                )
                 request = endpoints.TakeOverRequest(term, MIN_TENURE_MS, PING_TIMEOUT_MS)
-                await self._hand_over(index, request)
-                delay_ms, handover_ms = min(2 * delay_ms, MAX_TENURE_MS), get_monotonic_ms()
+                await self._transfer_leadership(index, request)
+                delay_ms, transfer_ms = min(2 * delay_ms, MAX_TENURE_MS), get_monotonic_ms()
 
     async def _find_better_connected_peer(self) -> int | None:
         """Only a higher count qualifies, so a replica that can call nobody deposes no leader."""
         peer_names = self._peer_names
         counts = await run_concurrently(map(self._fetch_connection_count, peer_names.values()))
         best_count, best_index = max(zip(counts, peer_names, strict=True))
-        # Measured last, so that a connection that has just recovered causes no handover.
+        # Measured last, so that a connection that has just recovered causes no transfer.
         own_count = await self._log.router.count_connections(CONNECTION_TIMEOUT_MS)
         return best_index if best_count > own_count else None
 
@@ -195,13 +197,14 @@ class Handover:
                 own_ms > limit_ms and await self._has_faster_machine(best_index)
             ):
                 logger.warning(
-                    "handing over to replica %d, which reaches a majority in %d ms, not %d ms",
+                    "transferring its leadership to replica %d, "
+                    "which reaches a majority in %d ms, not %d ms",
                     *(best_index, best_ms, own_ms),
                 )
                 next_tenure_ms = min(TENURE_FACTOR * min_tenure_ms, MAX_TENURE_MS)
                 if tenure_ms >= TENURE_FACTOR * min_tenure_ms:
                     next_tenure_ms = MIN_TENURE_MS
-                await self._hand_over(
+                await self._transfer_leadership(
                     best_index, endpoints.TakeOverRequest(term, next_tenure_ms, own_ms)
                 )
 
@@ -237,7 +240,9 @@ class Handover:
             return own.work_ms > WORK_FACTOR * peer.work_ms
         return False
 
-    async def _hand_over(self, successor_index: int, request: endpoints.TakeOverRequest) -> None:
+    async def _transfer_leadership(
+        self, successor_index: int, request: endpoints.TakeOverRequest
+    ) -> None:
         log, name = self._log, NodeRole.REPLICA.format_name(successor_index)
         with suppress(RequestError, TimeoutError):
             async with (

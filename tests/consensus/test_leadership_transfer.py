@@ -1,11 +1,11 @@
-"""A leader hands over only to a replica that reaches a majority much sooner."""
+"""A leader transfers its leadership only to a replica that reaches a majority much sooner."""
 
 import asyncio
 import itertools
 from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
-from roundledger.server.replica.log import handover
+from roundledger.server.replica.log import leadership_transfer
 from tests.consensus.cluster import simulate
 from tests.simulation.loop import SimulatedLoop
 
@@ -56,7 +56,7 @@ async def test_leader_stays_if_only_bursts_of_load_delay_it(cluster):
 async def test_leader_stays_unless_a_delay_lasts_a_whole_round(cluster):
     leader, *_ = await cluster.wait_until_settled()
     term, is_lasting = leader.log.term, False
-    leader.handover._get_period_ms = lambda: 20_000
+    leader.transfer._get_period_ms = lambda: 20_000
     delay_messages(
         cluster, lambda name: name == leader.name and (is_lasting or cluster.loop.time() % 20 < 12)
     )
@@ -73,7 +73,7 @@ async def test_overloaded_leader_stays_unless_another_machine_is_much_faster(clu
     term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}
     delay_messages(cluster, lambda name: logs[name].is_leader)
     for replica in cluster.replicas:
-        replica.handover._measure_local_delay = AsyncMock(return_value=100)
+        replica.transfer._measure_local_delay = AsyncMock(return_value=100)
     leader.work_ms = 90
     await asyncio.sleep(60)
     assert leader.log.is_leader and leader.log.term == term
@@ -83,7 +83,7 @@ async def test_overloaded_leader_stays_unless_another_machine_is_much_faster(clu
 
 
 @simulate(3)
-async def test_handovers_become_rare_if_leading_makes_any_replica_slow(cluster):
+async def test_transfers_become_rare_if_leading_makes_any_replica_slow(cluster):
     leader, *_ = await cluster.wait_until_settled()
     term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}
     delay_messages(cluster, lambda name: logs[name].is_leader)
@@ -117,14 +117,16 @@ async def test_leader_resumes_if_its_successor_does_not_take_over(cluster):
 
 
 def test_only_replica_looks_for_no_successor_after_a_pause(monkeypatch):
-    monkeypatch.setattr(handover, "get_monotonic_ms", itertools.count(step=1_000).__next__)
+    monkeypatch.setattr(
+        leadership_transfer, "get_monotonic_ms", itertools.count(step=1_000).__next__
+    )
     log = Mock(is_leader=True, term=1, replica_index=0, voter_indexes=[0])
     log.list_unsuspended_indexes.return_value, log.router.is_connected.return_value = [0], True
 
     async def run_for_a_minute():
         with suppress(TimeoutError):
             async with asyncio.timeout(60):
-                await handover.Handover(log, Mock(), Mock(), lambda: 0).run()
+                await leadership_transfer.LeadershipTransfer(log, Mock(), Mock(), lambda: 0).run()
 
     SimulatedLoop().run(run_for_a_minute())
     log.pause_proposals.assert_not_called()
