@@ -120,9 +120,11 @@ def measure_host(options: argparse.Namespace, is_small_card: bool, repeat_count:
     verify_program(program, None)
     digests = compute_test_digests(program, program.device)
     # A host holds an earlier version of the weights for its audits.
+    download_start_seconds = time.time()
     weights, _earlier_weights = (build_initial_weights(program) for _ in range(2))
+    download_seconds = time.time() - download_start_seconds
     runs = [time_exact_steps(program, weights)]
-    start_seconds = time.time() - psutil.Process().create_time()
+    start_seconds = time.time() - psutil.Process().create_time() - download_seconds
     runs += [time_exact_steps(program, weights) for _ in range(repeat_count)]
     result = {"device": program.device, "digests": digests, "start_seconds": start_seconds}
     result |= summarize_times(runs[-1], program.dimensions) | read_peak_memory()
