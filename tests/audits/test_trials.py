@@ -63,6 +63,17 @@ def test_correct_or_varying_trial_admits_the_key(has_result):
     assert get_status(script) is ProbationStatus.ACTIVE and not list_trials(script.state)
 
 
+def test_confirmed_trial_counts_as_the_referee_s_pass():
+    script = create_returned_script()
+    script.reexecute_header(header := request_trial(script))
+    script.apply(entries.Accept((header,)))
+    script.close_round()
+    script.settle_rounds()
+    [final] = (i for i in script.final_rounds[-1].contributions if i.host_index == FAULTY)
+    assert final.is_passed_by_referee and final.is_reexecuted and not final.auditor_indexes
+    assert "participant 0" not in list_violations(script, None)
+
+
 def test_returned_key_needs_its_trial_as_a_substitute_too():
     script = create_returned_script()
     round_, header = script.state.open_round, script.build_header(1, executor_index=FAULTY)

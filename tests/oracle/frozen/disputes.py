@@ -332,7 +332,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     complete_recheck(state, header, verdict.reexecution == get_claimed_result(header), is_final)
     discard_settled_audits(state)
     if verdict.reexecution:
-        complete_trial(state, header)
+        complete_trial(state, header, is_confirmed=not is_false)
         discard_presumed_passes(state, header)
     round_ = state.rounds.get(header.slot.round_number)
     disproved = round_.select_influential(contributions) if round_ and is_false else []

@@ -32,6 +32,8 @@ class AuditRules:
         self.unchecked_winners: dict[Header, set[int]] = {}
         # By header and challenger: the log index of the latest dispute that opened.
         self.dispute_indexes: dict[tuple[Header, int], int] = {}
+        # The referee has confirmed these, so each later acceptance has its pass.
+        self.passed_trials: set[Header] = set()
         self._accepted_by_executor: defaultdict[int, list[AcceptedHeader]] = defaultdict(list)
 
     def apply_command(
@@ -58,6 +60,8 @@ class AuditRules:
         header = accepted.header
         self._accepted_by_executor[header.executor_index].append(accepted)
         self.draws.record_acceptance(accepted, self._timeline.lineage[header.slot.round_number])
+        if header in self.passed_trials:
+            self.record_referee_pass(accepted, accepted.accept_index)
         if header.executor_index in self._truth.honest_indexes and self._truth.is_fake(header):
             message = f"honest participant {header.executor_index} signed a false result"
             self._log.add_violation(Check.HONEST_NOT_CONVICTED, message)

@@ -133,6 +133,9 @@ class VerdictRules:
             return required, set()
 
         self._settle_header(header)
+        is_trial = header in self._timeline.trial_indexes and not is_proved_false(verdict)
+        if is_trial and self._timeline.is_on_probation(header.executor_index, log_index):
+            self._audits.passed_trials.add(header)
         disproved: set[int] = {
             item.challenger_index for item in challenges if item.result != result
         }

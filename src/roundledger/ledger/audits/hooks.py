@@ -18,6 +18,7 @@ from roundledger.ledger.audits.passes import void_convicted_passes
 from roundledger.ledger.audits.probation import exhaust_violated_probations, find_inherited_count
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.state import RoundAudits
+from roundledger.ledger.audits.trials import has_passed_trial
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.table.layout import (
     MISSING,
@@ -28,7 +29,7 @@ from roundledger.ledger.table.layout import (
     RowSet,
 )
 from roundledger.ledger.table.operations import set_memberships
-from roundledger.ledger.table.views import ParticipantAudits, list_contributions
+from roundledger.ledger.table.views import ParticipantAudits, get_contribution, list_contributions
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_values
@@ -115,9 +116,11 @@ def record_acceptances(state: LedgerState, headers: Sequence[SignedHeader]) -> N
                 for slot in map(attrgetter("body.slot"), headers)
             ]
         draws.start_audits(table.arrays, rows, state.time_ms)
-    for item in headers if state.audits.pardons else ():
+    for row, item in enumerate(headers if state.audits.pardons else (), rows.item(0)):
         if item.body.executor_index in state.audits.pardons:
             record_unpardoned_header(state, item.body)
+            if has_passed_trial(state, item):
+                record_referee_pass(state, get_contribution(table, row))
 
 
 def record_removals(state: LedgerState, round_: Round, rows: Integers) -> None:

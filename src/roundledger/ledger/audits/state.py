@@ -119,7 +119,7 @@ class Probation(Struct):
     start_ms: int = 0
     # The entry that started it in this run, or 0.
     start_index: int = 0
-    # From that entry until the referee has re-executed a `trial_header`.
+    # From that entry until the referee has re-executed a `trial_header`. A true one stays.
     needs_trial: bool = False
     trial_header: SignedHeader | None = None
 

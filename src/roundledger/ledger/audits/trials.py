@@ -48,8 +48,14 @@ def request_trial(state: LedgerState, signed_header: SignedHeader) -> None:
     record_unpardoned_header(state, header)
 
 
-def complete_trial(state: LedgerState, header: Header) -> None:
+def complete_trial(state: LedgerState, header: Header, is_confirmed: bool = False) -> None:
     """Call when the referee has re-executed `header`."""
     if has_trial(state, header):
         probation = state.audits.probations[header.executor_index]
-        probation.needs_trial, probation.trial_header = False, None
+        probation.needs_trial = False
+        probation.trial_header = probation.trial_header if is_confirmed else None
+
+
+def has_passed_trial(state: LedgerState, header: SignedHeader) -> bool:
+    probation = state.audits.probations.get(header.body.executor_index)
+    return bool(probation and not probation.needs_trial and probation.trial_header == header)

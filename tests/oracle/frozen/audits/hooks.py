@@ -23,6 +23,7 @@ from tests.oracle.frozen.audits.presumed_passes import keep_presumed_passes
 from tests.oracle.frozen.audits.probation import exhaust_violated_probations, find_inherited_count
 from tests.oracle.frozen.audits.standing import find_standing_blocker
 from tests.oracle.frozen.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
+from tests.oracle.frozen.audits.trials import has_passed_trial
 from tests.oracle.frozen.state import Contribution, LedgerState, Round
 
 
@@ -73,6 +74,8 @@ def record_acceptance(state: LedgerState, round_: Round, contribution: Contribut
         draws.start_audit(state, round_, contribution)
     if state.audits.pardons:
         record_unpardoned_header(state, contribution.header)
+    if has_passed_trial(state, contribution.signed_header):
+        record_referee_pass(state, contribution)
 
 
 def record_removal(state: LedgerState, round_: Round, contribution: Contribution) -> None:
