@@ -10,7 +10,7 @@ from statistics import fmean
 
 from benchmarks.backdoor import start_experiment
 from benchmarks.codec_quality import PAIRINGS
-from benchmarks.collusion import CollusionModel
+from benchmarks.collusion import COLLUDER_DUTY, CollusionModel
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.setup.settings import AuditSettings
@@ -21,9 +21,9 @@ MAX_ROUND_COUNT = 400
 CASES = ((1, "hides"), (0.5, "hides"), (0, "hides"), (1, "capped"), (0, "capped"))
 
 
-def play_collusion(best_effort_share: float, attacker: str, seed: int) -> CollusionModel:
+def play_collusion(options, best_effort_share: float, attacker: str, seed: int) -> CollusionModel:
     audits = AuditSettings(best_effort=best_effort_share > 0)
-    model = CollusionModel(audits, fakes_per_round=1, seed=seed)
+    model = CollusionModel(audits, 1, seed, colluder_duty=options.colluder_duty)
     model.best_effort_share, model.has_high_leverage = best_effort_share, attacker == "capped"
     model.run_tick()
     model.play_attack(MAX_ROUND_COUNT)
@@ -34,7 +34,7 @@ def run_seed(options, seed: int) -> dict[str, dict[str, float]]:
     results, attacks = {}, {}
     with start_experiment(PAIRINGS[options.pairing], seed, is_fully_audited=True) as experiment:
         for share, attacker in CASES:
-            model = play_collusion(share, attacker, seed)
+            model = play_collusion(options, share, attacker, seed)
             fake_rounds = tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
             key = (attacker if fake_rounds else "none", fake_rounds)
             attack = attacks[key] = attacks.get(key) or experiment.run_attack(*key)
@@ -53,6 +53,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--seeds", type=int, default=20, help="the number of attacks")
     parser.add_argument("--pairing", choices=PAIRINGS, default="int8/int8", help="codecs")
+    parser.add_argument("--colluder-duty", type=float, default=COLLUDER_DUTY, help="per audit")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:

@@ -5,14 +5,14 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
-from roundledger.ledger.audits.state import Probation
+from roundledger.ledger.audits.state import DisprovedPass
 from roundledger.ledger.table.layout import RowSet
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.owner.setup.settings import RunSettings
-from roundledger.planning.audits.spares import MIN_OFFENDER_COUNT, SpareQueue
+from roundledger.planning.audits.spares import SpareQueue
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.draws import AuditorWeight, DrawAudits, DrawKind, UpdateAuditors
-from roundledger.protocol.probation import ProbationStatus
 from tests.audits.test_repeats import create_script
 
 
@@ -49,7 +49,7 @@ def test_time_of_a_pass_does_not_tell_when_its_spare_is_assigned():
     assert first_count <= 2 and min(counts) >= 30 and first_count + sum(counts) == 200
 
 
-def count_optional_draws(offender_count, duties):
+def count_optional_draws(has_false_pass, duties):
     class CountingSimulation(FleetSimulation):
         def apply_command(self, command):
             if isinstance(command, DrawAudits) and self.state.last_opened_round > 5:
@@ -58,8 +58,8 @@ def count_optional_draws(offender_count, duties):
 
     workload, counts = Workload(100, dropout_rate=0.08, duties=duties, auditing_share=1), Counter()
     simulation = CountingSimulation(RunSettings().build_policy(), workload, seed=0)
-    for index in range(offender_count):
-        simulation.state.audits.probations[index] = Probation(ProbationStatus.EXHAUSTED)
+    if has_false_pass:
+        simulation.state.audits.disproved_passes[100] = [DisprovedPass(Slot(1, bytes(32), 0), 1)]
     simulation.run_rounds(8)
     return counts[DrawKind.DUPLICATE], counts[DrawKind.SPARE]
 
@@ -67,9 +67,9 @@ def count_optional_draws(offender_count, duties):
 @pytest.mark.parametrize(
     ("duties", "is_busy"), [((0.19, 0.26, 0.36, 0.49, 0.68), True), ((0.05, 0.1, 0.68), False)]
 )
-def test_spares_precede_duplicates_in_a_busy_fleet_with_many_offenders(duties, is_busy):
-    usual_duplicates, usual_spares = count_optional_draws(MIN_OFFENDER_COUNT - 1, duties)
-    duplicate_count, spare_count = count_optional_draws(MIN_OFFENDER_COUNT, duties)
+def test_spares_precede_duplicates_in_a_busy_fleet_after_a_false_pass(duties, is_busy):
+    usual_duplicates, usual_spares = count_optional_draws(False, duties)
+    duplicate_count, spare_count = count_optional_draws(True, duties)
     assert usual_duplicates > 20
     assert (duplicate_count < usual_duplicates / 4) == is_busy
     assert (spare_count > 1.3 * usual_spares) == is_busy

@@ -17,9 +17,6 @@ from roundledger.planning.samples import extend_array
 PEAK_SHARE_DECAY = 0.95
 # Of the powers 0 to 2 of the share, this one gives the least to colluders of the worst speed.
 SHARE_EXPONENT = 1.5
-# Each attempt of colluders most likely convicts a key. From this many keys with a false result or
-# pass, and this share of the fleet, spares precede duplicates.
-MIN_OFFENDER_COUNT, MIN_OFFENDER_SHARE = 6, 0.01
 # Spares are late if this many per host have been due for a round length.
 MAX_LATE_SHARE = 0.02
 
@@ -63,10 +60,8 @@ class SpareQueue:
         self._candidates = self._candidates[:0]
 
     def must_precede_duplicates(self, time_ms: int, host_count: int) -> bool:
-        """Return whether the fleet has many offenders, and lacks the capacity for both."""
-        audits = self._state.audits
-        min_count = max(MIN_OFFENDER_COUNT, MIN_OFFENDER_SHARE * audits.pool.fleet_size)
-        if len(audits.probations) < min_count:
+        """Return whether a false pass has shown collusion, and the fleet lacks time for both."""
+        if not self._state.audits.disproved_passes:
             return False
         self._drop_closed()
         is_late = self._candidates["due_ms"] + self._state.policy.round_ms <= time_ms
