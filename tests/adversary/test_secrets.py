@@ -17,5 +17,5 @@ def test_all_aggregators_sketch_with_one_seed_that_no_client_can_read():
     with patch.object(screening, "StatisticsCollector", wraps=screening.StatisticsCollector) as spy:
         cluster.loop.run(run_scenario())
     expected_seed = hash_bytes("sketch-seed", cluster.keyed_run.beacon.stored_values[-1])
-    assert {call.kwargs["sketch_seed"] for call in spy.call_args_list} == {expected_seed}
+    assert {call.args[-1] for call in spy.call_args_list} == {expected_seed}
     assert GET_SKETCH_SEED.route is None
