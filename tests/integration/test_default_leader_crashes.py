@@ -1,7 +1,6 @@
 """Cuts the leader's power at every disk write, under the default rules of a new run."""
 
 import dataclasses
-import itertools
 
 import pytest
 from msgspec.structs import asdict
@@ -9,7 +8,6 @@ from msgspec.structs import asdict
 from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.manifest import PolicyV2
-from tests.simulation import test_leader_crashes
 from tests.simulation.test_leader_crashes import OPERATIONS, CrashRun, build_configuration
 from tests.support.convictions import get_convictions
 
@@ -22,18 +20,18 @@ def build_default_configuration(operation, replica_count):
 
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize("operation_name", OPERATIONS)
-def test_no_crash_changes_the_final_checkpoint(operation_name, replica_count, monkeypatch):
+def test_no_crash_changes_the_final_checkpoint(operation_name, replica_count):
     """The simulation's own checkers compare each run with a single-process computation."""
-    monkeypatch.setattr(test_leader_crashes, "build_configuration", build_default_configuration)
-    operation, checkpoints = OPERATIONS[operation_name], set()
-    for write_index in itertools.count():
-        run = CrashRun(operation, replica_count, write_index)
+    operation = OPERATIONS[operation_name]
+
+    def check_run(run):
         assert len(get_convictions(run.state)) == len(operation.conviction_conditions)
         assert (
             run.state.lineage_contribution_count == run.state.final_round == operation.round_count
         )
-        checkpoints.add(build_checkpoint(run.state.final_commit.results))
-        if not run.has_crashed:
-            break
-    assert write_index >= 2
-    assert len(checkpoints) == 1
+        return build_checkpoint(run.state.final_commit.results)
+
+    run = CrashRun(operation, build_default_configuration(operation, replica_count))
+    checkpoints = run.check_branches(check_run)
+    assert len(checkpoints) >= 3
+    assert len(set(checkpoints)) == 1

@@ -1,6 +1,5 @@
 """Cuts the leader's power at every disk write of a commit, a finalization and a rollback."""
 
-import itertools
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -18,6 +17,7 @@ from roundledger.protocol.manifest import AuditPolicy, Coverage, Policy
 from roundledger.protocol.replies import RequestError
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import compute_checkpoints
+from tests.simulation.branches import Branches
 from tests.simulation.cluster import format_participant_name
 from tests.simulation.configuration import Configuration, ParticipantPlan
 from tests.simulation.simulation import Simulation
@@ -76,20 +76,27 @@ def build_configuration(operation, replica_count):
 
 
 class CrashRun:
-    """All runs of an operation have the same seed, so they are equal up to their crash."""
+    """At each write of the leader during the operation, it forks a branch in which that crashes."""
 
-    def __init__(self, operation, replica_count, write_index):
-        self.simulation = Simulation(0, build_configuration(operation, replica_count))
+    def __init__(self, operation, configuration):
+        self.simulation = Simulation(0, configuration)
         self.state = self.simulation.monitor.state
         self.has_crashed = False
         self._operation = operation
-        self._write_index = write_index
-        self._write_indexes = itertools.count()
+        self._branches = Branches()
         # The ledger's position at each write of the leader during the operation.
         self.log_indexes = []
         for name in self.simulation.replica_names:
             self.simulation.disks[name].before_write = partial(self._observe_write, name)
-        self.simulation.run_scenario(self._run_operation())
+
+    def check_branches(self, check_run):
+        """Return `check_run(self)` of each run with a crash, and lastly of the run without one."""
+
+        def run_and_check():
+            self.simulation.run_scenario(self._run_operation())
+            return check_run(self)
+
+        return self._branches.collect_results(run_and_check)
 
     def _observe_write(self, name, *_):
         simulation, operation = self.simulation, self._operation
@@ -97,7 +104,7 @@ class CrashRun:
         if not is_running or name != simulation.find_leader():
             return
         self.log_indexes.append(self.state.log_index)
-        if next(self._write_indexes) == self._write_index:
+        if not self.has_crashed and self._branches.fork_branch():
             self.has_crashed = True
             simulation.schedule_restart(name)
             simulation.kill_process(name)
@@ -141,8 +148,8 @@ class CrashRun:
 @pytest.mark.parametrize("operation_name", OPERATIONS)
 def test_leader_crash_at_every_write(operation_name, replica_count):
     operation = OPERATIONS[operation_name]
-    for write_index in itertools.count():
-        run = CrashRun(operation, replica_count, write_index)
+
+    def check_run(run):
         simulation, counts = run.simulation, run.simulation.monitor.counts
         dataset = WholeDataset(simulation.keyed_run.text)
         hosts_per_round = [[0]] * operation.round_count
@@ -151,10 +158,12 @@ def test_leader_crash_at_every_write(operation_name, replica_count):
         is_nested = operation_name == "second_conviction_during_rederivation"
         assert counts["conviction_during_rederivation"] == is_nested
         assert counts["rollback_of_four_rounds"] == len(operation.conviction_conditions) - is_nested
-        if not run.has_crashed:
-            break
-    assert write_index == len(run.log_indexes) >= 2
+        return run.has_crashed
+
+    run = CrashRun(operation, build_configuration(operation, replica_count))
+    crash_count = sum(run.check_branches(check_run))
+    assert crash_count == len(run.log_indexes) >= 2
     if operation.conviction_conditions:
         # Each round has an acceptance, a seal and a commit. The first two can share one write.
         assert run.log_indexes[-1] - run.log_indexes[0] >= 3 * HISTORY_BOUND
-        assert write_index >= 4 * HISTORY_BOUND
+        assert crash_count >= 4 * HISTORY_BOUND
