@@ -71,8 +71,12 @@ def select_exclusions(exclusions: Iterable[Exclusion], round_number: int) -> tup
     return tuple(item for item in exclusions if item.first_round <= round_number)
 
 
+# A host needs it seven times per slot.
+_NO_EXCLUSIONS_DIGEST = hash_values("exclusions", ())
+
+
 def hash_exclusions(exclusions: tuple[Exclusion, ...]) -> Digest:
-    return hash_values("exclusions", exclusions)
+    return hash_values("exclusions", exclusions) if exclusions else _NO_EXCLUSIONS_DIGEST
 
 
 def contains_chunk(ranges: Iterable[ChunkRange], chunk_index: int) -> bool:

@@ -61,17 +61,21 @@ class KnownExclusions:
         self.is_contradicted, self._latest_report = self._can_exist, None
 
     async def fetch_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
+        return ChunkMap(await self.fetch_amendments(session, round_number), round_number)
+
+    async def fetch_amendments(self, session: Session, round_number: int) -> Amendments:
+        """Return a list that is complete for the round, and may hold those of later ones."""
         if self._can_exist:
             self.is_contradicted |= self.amendments.compute_digest() != self._digest
             if self.is_contradicted or round_number > self._confirmed_round:
                 await self._confirm_amendments(session, round_number)
-        return ChunkMap(self.amendments, round_number)
+        return self.amendments
 
-    async def predict_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
-        """Assume that an uncontradicted list still holds. Sign only after `fetch_chunk_map`."""
+    async def predict_amendments(self, session: Session, round_number: int) -> Amendments:
+        """Assume that an uncontradicted list still holds. Sign only after `fetch_amendments`."""
         if self.is_contradicted:
-            return await self.fetch_chunk_map(session, round_number)
-        return ChunkMap(self.amendments, round_number)
+            return await self.fetch_amendments(session, round_number)
+        return self.amendments
 
     def _observe_report(self, report: _Report) -> None:
         previous, self._latest_report = self._latest_report, report

@@ -257,7 +257,8 @@ class Host:
     async def _fetch_exclusions_digest(self, job: _Job) -> Digest:
         session, exclusions = self._context.session, self._context.resources.exclusions
         slot, source_name = job.slot, job.level_source_name
-        amendments = (await exclusions.fetch_chunk_map(session, slot.round_number)).amendments
+        amendments = await exclusions.fetch_amendments(session, slot.round_number)
+        amendments = amendments.select_round(slot.round_number)
         if source_name is not None and get_upper_step_factor(amendments.training) > 1:
             job.is_upper = await confirm_level(session, slot, job.is_upper, source_name)
             job.level_source_name = None
@@ -269,8 +270,8 @@ class Host:
         context.emit_event(WeightsLoaded(job.slot))
         job.on_weights_loaded()
         resources, slot = context.resources, job.slot
-        chunk_map = await resources.exclusions.predict_chunk_map(context.session, slot.round_number)
-        amendments = chunk_map.amendments.select_level(slot.round_number, job.is_upper)
+        known = await resources.exclusions.predict_amendments(context.session, slot.round_number)
+        amendments = known.select_level(slot.round_number, job.is_upper)
         chunk_map = ChunkMap(amendments, slot.round_number)
         job.exclusions_digest = amendments.compute_digest()
         byte_ranges = chunk_map.list_ranges(resources.program, slot)
