@@ -82,10 +82,13 @@ class _TlsProxyConnector(_Connector):
 
 
 def _patch_tunnel(transport: Any) -> None:
-    """Avoid two errors of asyncio's TLS inside TLS. See journal/tls-proxy-tracebacks.md."""
+    """Avoid three errors of asyncio's TLS inside TLS. See journal/tls-proxy-tracebacks.md."""
     tcp_transport = transport._ssl_protocol._transport
     report_loss = tcp_transport._call_connection_lost
     tcp_transport._call_connection_lost = lambda error: tcp_transport._sock and report_loss(error)
+    # Python 3.11.2 fails to abort a transport that was closed twice.
+    abort = transport.abort
+    transport.abort = lambda: transport._ssl_protocol and abort()
     # The tunnel's own `close` can call this, and would fail after an immediate abort.
     transport._force_close = lambda _: transport._loop.call_soon(transport.abort)
 
