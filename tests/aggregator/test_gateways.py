@@ -16,7 +16,7 @@ from roundledger.protocol.signatures import SigningKey
 from roundledger.server.aggregator.gateway import endpoints
 from roundledger.server.aggregator.gateway.backend import AggregatorBackend
 from roundledger.server.aggregator.gateway.node import MAX_BATCH_COUNT, AggregatorGateway
-from roundledger.server.aggregator.ingest import decisions
+from roundledger.server.aggregator.ingest import decisions, payload_checks
 from roundledger.server.gateway.endpoints import RELAY_REQUEST
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.loop import wait_until
@@ -46,12 +46,16 @@ class GatewayCluster(Cluster):
 
 
 @run_simulated
-async def test_uploads_share_calls_and_the_aggregator_verifies_no_signature():
+async def test_uploads_share_calls_and_the_aggregator_repeats_no_check():
     cluster = await GatewayCluster(host_count=40).start()
     uploads = [cluster.build_uploads(index)[0] for index in range(40)]
-    with patch.object(decisions, "verify_signature") as verify_signature:
+    with (
+        patch.object(decisions, "verify_signature") as verify_signature,
+        patch.object(payload_checks, "verify_update", wraps=payload_checks.verify_update) as verify,
+    ):
         statuses = await asyncio.gather(*map(cluster.forward_upload, uploads))
     assert set(statuses) == {ContributionStatus.ACCEPTED} and not verify_signature.called
+    assert verify.call_count == len(uploads)
     assert cluster.call_counts[endpoints.START_UPLOADS] == 1
     assert cluster.call_counts[endpoints.TAKE_OUTCOMES] <= 3
 
@@ -65,6 +69,35 @@ async def test_wrong_key_in_a_gateway_neither_admits_a_forgery_nor_refuses_its_o
     with pytest.raises(InvalidRequestError, match="signature is not valid"):
         await cluster.forward_upload(forged)
     assert await cluster.forward_upload(upload) is ContributionStatus.ACCEPTED
+
+
+@pytest.mark.parametrize("is_damaged_in_gateway", [False, True])
+@run_simulated
+async def test_wrong_payload_is_refused_also_if_it_changed_after_its_check(is_damaged_in_gateway):
+    cluster = await GatewayCluster().start()
+    (upload,), (other,) = cluster.build_uploads(0), cluster.build_uploads(1)
+    wrong = replace(upload, payload=other.payload)
+    check = cluster.gateway._verify_payload(upload if is_damaged_in_gateway else wrong)
+    assert bool(check) == is_damaged_in_gateway
+    with (
+        patch.object(cluster.gateway, "_verify_payload", return_value=check),
+        pytest.raises(InvalidRequestError),
+    ):
+        await cluster.forward_upload(wrong)
+    assert not cluster.nodes[0].members[0].store.rounds.list_digests(1)
+    assert await cluster.forward_upload(upload) is ContributionStatus.ACCEPTED
+
+
+@run_simulated
+async def test_check_of_one_stripe_does_not_pass_its_payload_as_another():
+    cluster = await GatewayCluster(parameter_count=8192, stripe_groups=((0, 1, 2),) * 2).start()
+    upload, _ = cluster.build_uploads(0)
+    check, wrong = cluster.gateway._verify_payload(upload), replace(upload.proof, leaf_index=1)
+    with (
+        patch.object(cluster.gateway, "_verify_payload", return_value=check),
+        pytest.raises(InvalidRequestError),
+    ):
+        await cluster.forward_upload(replace(upload, proof=wrong))
 
 
 @run_simulated

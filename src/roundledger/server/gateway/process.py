@@ -63,7 +63,9 @@ def _create_gateway(run: Run, setup: control.GatewaySetup, transport: PeerTransp
     if setup.role is NodeRole.AGGREGATOR:
         from roundledger.server.aggregator.gateway.node import AggregatorGateway
 
-        return AggregatorGateway(run, SystemRandom(), *arguments)
+        gateway = AggregatorGateway(run, SystemRandom(), *arguments)
+        gateway.load_kernels()
+        return gateway
     from roundledger.server.replica.gateway.node import ReplicaGateway
 
     load_imported_kernels()

@@ -73,6 +73,7 @@ class AggregatorBackend(GatewayBackend):
         service, number = self.public_service, forwarded.number
         caller_address.set(forwarded.address)
         endpoints.verified_digest.set(forwarded.verified_digest)
+        endpoints.payload_check.set(forwarded.payload_check)
         endpoints.queue_delay_ms.set(forwarded.queue_delay_ms)
         try:
             upload = replace(forwarded.upload, payload=payload)

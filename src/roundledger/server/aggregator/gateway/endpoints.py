@@ -15,11 +15,13 @@ from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.signatures import PublicKey
+from roundledger.server.aggregator.ingest.payload_checks import PayloadCheck
 
 OUTCOME_WAIT_MS = 1_000
 
 # During an upload: these fields of its `ForwardedUpload`.
 verified_digest: ContextVar[Digest | None] = ContextVar("verified_digest", default=None)
+payload_check: ContextVar[PayloadCheck | None] = ContextVar("payload_check", default=None)
 queue_delay_ms: ContextVar[int] = ContextVar("queue_delay_ms", default=0)
 
 
@@ -42,6 +44,7 @@ class ForwardedUpload(Message, frozen=True):
     upload: StripeUpload
     # From `hash_verification`, if the gateway has verified the header's signature.
     verified_digest: Digest | None
+    payload_check: PayloadCheck | None
     # For how long it waited in the gateway, because the aggregator took no more.
     queue_delay_ms: Unsigned = 0
 

@@ -1,4 +1,4 @@
-"""Takes TLS, HTTP and signatures off an aggregator's event loop. It has no copy of the ledger.
+"""Takes TLS, HTTP and the checks of uploads off an aggregator's event loop. It has no ledger.
 
 See journal/aggregator-gateways.md.
 """
@@ -24,6 +24,9 @@ from roundledger.protocol.replies import ErrorReply, RequestError, UnavailableEr
 from roundledger.protocol.rpc import Endpoint, Transport, caller_address
 from roundledger.protocol.signatures import PublicKey, hash_verification, verify_signature
 from roundledger.server.aggregator.gateway import endpoints
+from roundledger.server.aggregator.ingest.payload_checks import PayloadCheck, verify_payload
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.gateway.base import Gateway
 from roundledger.server.shared_calls import SharedCalls
 
@@ -59,6 +62,8 @@ class AggregatorGateway(Gateway):
     ) -> None:
         super().__init__(transport, aggregator_name, request_limits)
         self._run_id = run.run_id
+        indexes, settings = range(run.manifest.recipe.stripe_count), AggregatorSettings()
+        self._stripes = {index: Stripe(run.manifest, settings, index, 1) for index in indexes}
         self._random = random
         self._keys: dict[ParticipantIndex, PublicKey] = {}
         self._known_count = 0
@@ -72,6 +77,12 @@ class AggregatorGateway(Gateway):
         # By the number of each upload that was sent for the present outbox.
         self._outcomes: dict[int, _Outcome] = {}
         self._has_queued, self._has_sent = asyncio.Event(), asyncio.Event()
+
+    def load_kernels(self) -> None:
+        """The first upload would otherwise stall the event loop."""
+        stripe = self._stripes[0]
+        payload = memoryview(bytes(stripe.payload_bytes))
+        stripe.update_codec.validate(payload, stripe.parameter_count, stripe.recipe.norm_cap)
 
     async def run(self) -> None:
         senders = (self._send_batches() for _ in range(MAX_CONCURRENT_BATCHES))
@@ -110,13 +121,22 @@ class AggregatorGateway(Gateway):
                 return digest
         return None
 
+    def _verify_payload(self, upload: StripeUpload) -> PayloadCheck | None:
+        """The aggregator repeats a check that fails, and decides when to refuse the upload."""
+        if upload.payload and (stripe := self._stripes.get(upload.proof.leaf_index)):
+            with suppress(VerificationError):
+                return PayloadCheck(stripe.index, verify_payload(stripe, upload).checksum)
+        return None
+
     async def _forward_upload(self, upload: StripeUpload) -> UploadReply:
         address, outcome = caller_address.get(), asyncio.get_running_loop().create_future()
+        digest = self._verify_header(upload.header)
         forwarded = endpoints.ForwardedUpload(
             next(self._numbers),
             address,
             replace(upload, payload=memoryview(b"")),
-            self._verify_header(upload.header),
+            digest,
+            self._verify_payload(upload) if digest else None,
         )
         queued = _QueuedUpload(forwarded, upload.payload, outcome, get_monotonic_ms())
         self._queues.setdefault(address, deque()).append(queued)

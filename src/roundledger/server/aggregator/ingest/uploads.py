@@ -11,20 +11,25 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, QueuedError, RequestError, UnavailableError
-from roundledger.server.aggregator.gateway.endpoints import queue_delay_ms, verified_digest
+from roundledger.server.aggregator.gateway.endpoints import (
+    payload_check,
+    queue_delay_ms,
+    verified_digest,
+)
 from roundledger.server.aggregator.ingest.decisions import (
     Step,
     UploadProgress,
     decide_upload,
 )
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.payload_checks import verify_payload
 from roundledger.server.aggregator.ingest.pending import PendingUpdate, PendingUpdates
 from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ingest.upload_batches import UploadBatches
 from roundledger.server.aggregator.ledger_view import RoundContent
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.store.verified import run_update_check, verify_update
+from roundledger.server.aggregator.store.verified import run_update_check
 from roundledger.server.key_limits import BYTES_PER_REQUEST, KeyLimiter, TrackedRequest
 
 ARRIVAL_RETRY_MS = 1_000
@@ -92,8 +97,8 @@ class UploadHandler:
                     check_digest = hash_signature_check(ledger.state, upload.header, signer_index)
                     await ledger.require_current(upload.min_log_index)
                     if upload.payload or not upload.omits_payload:
-                        verify_payload = partial(self._verify_payload, upload)
-                        update = await run_update_check(self._stripe, verify_payload)
+                        verify = partial(self._verify_payload, upload)
+                        update = await run_update_check(self._stripe, verify)
                 case Step.STORE:
                     tracked.has_effect = not self._replicator.has_payload(upload.header.body)
                     if tracked.has_effect and not update:
@@ -114,14 +119,7 @@ class UploadHandler:
             raise
 
     def _verify_payload(self, upload: StripeUpload) -> StoredObject:
-        stripe = self._stripe
-        if upload.proof.leaf_count != stripe.recipe.stripe_count:
-            raise VerificationError(
-                f"proof has leaf_count={upload.proof.leaf_count}, "
-                f"expected {stripe.recipe.stripe_count}"
-            )
-        stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
-        return verify_update(stripe, upload.header, upload.proof.siblings, upload.payload)
+        return verify_payload(self._stripe, upload, payload_check.get())
 
     async def _request_payload(self, upload: StripeUpload) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
