@@ -22,7 +22,7 @@ from roundledger.network.resolver import AddressInfo, resolve_host
 from roundledger.network.sockets import enable_keepalive, limit_unsent_bytes
 from roundledger.network.tls import ServerTrust, get_client_context
 from roundledger.protocol.errors import ConfigurationError, DecodingError
-from roundledger.protocol.rpc import progress_listener
+from roundledger.protocol.rpc import connection_listener, progress_listener
 
 # A larger write buffer would hide an upload's progress.
 BUFFER_BYTES = 64 * 1024
@@ -59,6 +59,15 @@ class _Connector(aiohttp.TCPConnector):
             raise asyncio.CancelledError
         state.is_connected = True
         return connection
+
+    async def _wrap_create_connection(self, *arguments: Any, **options: Any) -> Any:
+        def create_protocol() -> Any:
+            """The event loop calls this between TCP's handshake and that of TLS."""
+            if listener := connection_listener.get():
+                listener()
+            return arguments[0]()
+
+        return await super()._wrap_create_connection(create_protocol, *arguments[1:], **options)
 
 
 class _TlsProxyConnector(_Connector):

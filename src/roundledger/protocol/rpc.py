@@ -29,6 +29,10 @@ DEFAULT_MAX_REQUEST_BYTES = 64 * 1024
 progress_listener: ContextVar[Callable[[float], None] | None] = ContextVar(
     "progress_listener", default=None
 )
+# Likewise. The transport calls it when the node's machine has accepted a new connection.
+connection_listener: ContextVar[Callable[[], None] | None] = ContextVar(
+    "connection_listener", default=None
+)
 
 # The address that the current request counts against. The nodes' own work counts as one address.
 NODE_ADDRESS = "nodes"

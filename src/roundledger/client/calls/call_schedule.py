@@ -37,6 +37,9 @@ MAX_BROKEN_TRANSFERS = 2
 # If every node is silent for the greater of these, their machines may have lost the requests.
 MIN_REPEAT_DELAY_MS = 3_000
 REPEAT_DELAY_HEDGES = 16
+# In hedge delays: the time for a first reply on a new connection. In a surge of readers, hedges
+# would double the TLS handshakes that all of them wait for.
+NEW_CONNECTION_HEDGES = 2.5
 
 
 class CallTiming(NamedTuple):
@@ -151,6 +154,13 @@ class CallSchedule:
         if is_late and self._start_ms and not self._has_awaited_unread_reply:
             self._has_awaited_unread_reply = True
             due_ms = now_ms + min(delay_ms, self._timing.min_hedge_ms)
+            self._next_attempt_ms = max(self._next_attempt_ms, due_ms)
+
+    def record_connection(self, now_ms: float) -> None:
+        """A machine that accepts connections is up. Calls with their own timing keep it."""
+        timing = self._timing
+        if timing.hedge_ms is None and not timing.slow_latency_ms and len(self._start_ms) == 1:
+            due_ms = now_ms + NEW_CONNECTION_HEDGES * self._hedge_ms
             self._next_attempt_ms = max(self._next_attempt_ms, due_ms)
 
     def record_progress(self, node_name: str, cap_delay_ms: float, now_ms: float) -> None:

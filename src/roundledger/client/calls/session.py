@@ -28,7 +28,14 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.node_health import NodeHealth
 from roundledger.protocol.groups import GroupIndexes
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, progress_listener
+from roundledger.protocol.rpc import (
+    Endpoint,
+    ReplyT,
+    RequestT,
+    Transport,
+    connection_listener,
+    progress_listener,
+)
 
 DEFAULT_MIN_HEDGE_MS = 1_000
 DEFAULT_SUSPICION_MS = 20_000
@@ -309,6 +316,9 @@ class _Call(Generic[RequestT, ReplyT]):
     def _record_progress(self, node_name: str, cap_delay_ms: float) -> None:
         self._schedule.record_progress(node_name, cap_delay_ms, get_monotonic_ms())
 
+    def _record_connection(self) -> None:
+        self._schedule.record_connection(get_monotonic_ms())
+
     async def _run_attempt(self, node_name: str, attempt: Attempt) -> None:
         session, pause_count = self._session, self._session.pause_count
         try:
@@ -330,6 +340,7 @@ class _Call(Generic[RequestT, ReplyT]):
     async def _send_request(self, node_name: str, attempt: Attempt) -> ReplyT:
         session, request = self._session, self._request
         progress_listener.set(partial(self._record_progress, node_name))
+        connection_listener.set(self._record_connection)
         changes: dict[str, Any] = {}
         if getattr(request, "min_log_index", math.inf) < session.position.log_index:
             changes["min_log_index"] = session.position.log_index
