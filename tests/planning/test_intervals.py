@@ -4,7 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
+from roundledger.planning.intervals import (
+    compute_batching_ms,
+    compute_entry_spacing_ms,
+    scale_timeout_ms,
+)
 
 
 def build_state(host_count, round_ms, seal_when_complete=False):
@@ -30,3 +34,16 @@ def build_state(host_count, round_ms, seal_when_complete=False):
 def test_intervals_grow_with_the_fleet(state, expected_batching_ms, expected_timeout_ms):
     assert compute_batching_ms(state) == expected_batching_ms
     assert scale_timeout_ms(state.manifest, 250) == expected_timeout_ms
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_ms"),
+    [
+        (build_state(600, 5_000), 50),
+        (build_state(600, 5_000, seal_when_complete=True), 120),
+        (build_state(600, 1_000, seal_when_complete=True), 50),
+        (build_state(6_000, 60_000, seal_when_complete=True), 250),
+    ],
+)
+def test_entries_are_spaced_in_rounds_that_seal_when_complete(state, expected_ms):
+    assert compute_entry_spacing_ms(state) == expected_ms

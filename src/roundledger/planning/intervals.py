@@ -16,6 +16,9 @@ MAX_FLEET_BATCHING_MS = 500
 MAX_UNSCALED_BATCHING_MS = 125
 MAX_TIMEOUT_FACTOR = 4
 SPACINGS_PER_BATCH = 8
+HOSTS_PER_BURST_SPACING_MS = 5
+# The seal waits for the last acceptance, which a longer spacing would enlarge.
+MAX_BURST_SPACING_MS = 250
 
 
 def compute_batching_ms(state: LedgerState) -> int:
@@ -24,6 +27,18 @@ def compute_batching_ms(state: LedgerState) -> int:
     The leader sends each entry to every aggregator. See journal/fixed-cost-of-a-replica.md.
     """
     return _compute_batching_ms(state.manifest, state.policy, len(state.active_hosts))
+
+
+def compute_entry_spacing_ms(state: LedgerState) -> int:
+    """Return the least time between two entries of acceptances, of draws or of passes.
+
+    A round that seals when complete lasts as long as the aggregators are busy, and they apply each
+    entry. Its last acceptance does not wait. See journal/timeline-of-a-round.md.
+    """
+    if not state.policy.seal_when_complete:
+        return compute_batching_ms(state)
+    spacing_ms = min(len(state.active_hosts) // HOSTS_PER_BURST_SPACING_MS, MAX_BURST_SPACING_MS)
+    return min(spacing_ms, state.policy.round_ms // MIN_FLEET_BATCHES_PER_ROUND)
 
 
 def compute_call_spacing_ms(state: LedgerState) -> int:

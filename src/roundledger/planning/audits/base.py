@@ -13,7 +13,7 @@ from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.elapsed_time import ElapsedTime
 from roundledger.planning.audits.throughput import AuditThroughput
-from roundledger.planning.intervals import compute_batching_ms
+from roundledger.planning.intervals import compute_entry_spacing_ms
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
@@ -54,12 +54,12 @@ def compute_batch_interval_ms(state: LedgerState) -> int:
     max_interval_ms = max(BATCH_INTERVAL_MS, _compute_max_delay_ms(state))
     interval_ms = min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
     is_batching = key_count >= MIN_BATCHING_HOST_COUNT
-    return max(interval_ms, compute_batching_ms(state)) if is_batching else interval_ms
+    return max(interval_ms, compute_entry_spacing_ms(state)) if is_batching else interval_ms
 
 
 def compute_plan_interval_ms(state: LedgerState) -> int:
     """Return the spacing of even urgent draws, which lets several acceptances share an entry."""
-    max_delay_ms = max(_compute_max_delay_ms(state), compute_batching_ms(state))
+    max_delay_ms = max(_compute_max_delay_ms(state), compute_entry_spacing_ms(state))
     return min(max_delay_ms, compute_batch_interval_ms(state))
 
 

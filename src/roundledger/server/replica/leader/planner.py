@@ -19,7 +19,7 @@ from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
-from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
+from roundledger.planning.intervals import compute_entry_spacing_ms, scale_timeout_ms
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
@@ -218,7 +218,7 @@ class Planner:
             return ()
         must_wait = partial(must_await_trial, state, time_ms=self.clock.time_ms)
         if signed_headers := self._headers.take_admissible(must_wait):
-            max_interval_ms = max(MAX_ACCEPT_INTERVAL_MS, compute_batching_ms(state))
+            max_interval_ms = max(MAX_ACCEPT_INTERVAL_MS, compute_entry_spacing_ms(state))
             self._next_accept_ms = now_ms + min(interval_ms, max_interval_ms)
         return signed_headers
 
