@@ -66,6 +66,8 @@ class DutyVersions:
                 return [appointment.substitute_index for appointment in appointments]
             case entries.Accept(signed_headers):
                 is_only_round = state.open_round is state.current_round
+                if is_only_round and state.open_round and not state.open_round.substitutions:
+                    return []
                 return [
                     index
                     for signed in signed_headers
