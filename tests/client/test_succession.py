@@ -260,6 +260,13 @@ def test_start_finds_a_successor_that_has_taken_over_the_old_urls(servers):
     assert servers.join_run() == FIRST.run_id
 
 
+def test_key_that_a_restored_run_refuses_learns_that(servers):
+    servers.runs = {URL_A: FIRST}
+    servers.sign_invite = Mock(side_effect=InvalidRequestError("no participant 0"))
+    with pytest.raises(InvalidRequestError, match=r"does not admit this key.*no participant 0"):
+        servers.join_run()
+
+
 def test_start_finds_the_successor_of_an_earlier_run_that_was_restored(servers):
     servers.follow_successor()
     servers.runs = {URL_A: SECOND}

@@ -206,6 +206,13 @@ class SuccessorWatcher:
             key = await _load_key(self._state_directory, self._current)
             # A later descendant of `parent` may be that of `child` too, and so not replace it.
             successor = await _claim_invite(parent, key, handover, None, is_direct=parent != child)
+        except InvalidRequestError as error:
+            if parent == self._current:
+                raise InvalidRequestError(
+                    f"run {parent.run_id.hex()} has a successor at its URLs, which does not admit "
+                    f"this key ({error}); ask the owner for a new invite"
+                ) from error
+            return
         except RoundledgerError:
             return
         if successor.run_id != child.run_id:

@@ -152,14 +152,19 @@ def select_participants(
     enrolled: Iterable[tuple[Enrollment, ParticipantReply]],
     orders: Sequence[Signed[Order]],
 ) -> list[InheritedParticipant]:
-    """Return those that are neither revoked nor convicted, also if they have not followed yet."""
+    """Return those that are neither revoked nor banned, also if they have not followed yet.
+
+    A pending probation starts in the successor, because a lost run can no longer start it.
+    """
     participants: dict[int, InheritedParticipant] = {
         item.invite.participant_index: item for item in _read_inherited_participants(owner)
     }
     barred_indexes = _list_revoked_indexes(orders, (item.invite for item in participants.values()))
     for enrollment, reply in enrolled:
         barred_indexes.discard(reply.participant_index)
-        if reply.is_revoked or reply.conviction:
+        if reply.is_revoked or (
+            reply.conviction and reply.probation is not ProbationStatus.PENDING
+        ):
             barred_indexes.add(reply.participant_index)
         participants[reply.participant_index] = InheritedParticipant(
             verify_enrollment(owner.run, enrollment).fix_index(reply.participant_index),
