@@ -5,13 +5,11 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
-from roundledger.ledger.audits.state import DisprovedPass
 from roundledger.ledger.table.layout import RowSet
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
-from roundledger.owner.setup.settings import RunSettings
+from roundledger.owner.setup.settings import AuditSettings, RunSettings
 from roundledger.planning.audits.spares import SpareQueue
-from roundledger.protocol.contributions import Slot
 from roundledger.protocol.draws import AuditorWeight, DrawAudits, DrawKind, UpdateAuditors
 from tests.audits.test_repeats import create_script
 
@@ -49,7 +47,7 @@ def test_time_of_a_pass_does_not_tell_when_its_spare_is_assigned():
     assert first_count <= 2 and min(counts) >= 30 and first_count + sum(counts) == 200
 
 
-def count_optional_draws(has_false_pass, duties):
+def count_optional_draws(duties, **audit_fields):
     class CountingSimulation(FleetSimulation):
         def apply_command(self, command):
             if isinstance(command, DrawAudits) and self.state.last_opened_round > 5:
@@ -57,19 +55,16 @@ def count_optional_draws(has_false_pass, duties):
             return super().apply_command(command)
 
     workload, counts = Workload(100, dropout_rate=0.08, duties=duties, auditing_share=1), Counter()
-    simulation = CountingSimulation(RunSettings().build_policy(), workload, seed=0)
-    if has_false_pass:
-        simulation.state.audits.disproved_passes[100] = [DisprovedPass(Slot(1, bytes(32), 0), 1)]
-    simulation.run_rounds(8)
+    policy = RunSettings(audits=AuditSettings(**audit_fields)).build_policy()
+    CountingSimulation(policy, workload, seed=0).run_rounds(8)
     return counts[DrawKind.DUPLICATE], counts[DrawKind.SPARE]
 
 
 @pytest.mark.parametrize(
     ("duties", "is_busy"), [((0.19, 0.26, 0.36, 0.49, 0.68), True), ((0.05, 0.1, 0.68), False)]
 )
-def test_spares_precede_duplicates_in_a_busy_fleet_after_a_false_pass(duties, is_busy):
-    usual_duplicates, usual_spares = count_optional_draws(False, duties)
-    duplicate_count, spare_count = count_optional_draws(True, duties)
-    assert usual_duplicates > 20
-    assert (duplicate_count < usual_duplicates / 4) == is_busy
-    assert (spare_count > 1.3 * usual_spares) == is_busy
+def test_spares_precede_duplicates_in_a_busy_fleet(duties, is_busy):
+    max_duplicate_count, _ = count_optional_draws(duties, repeat_rate=0)  # It has no spares.
+    duplicate_count, spare_count = count_optional_draws(duties)
+    assert max_duplicate_count > 20 and spare_count > 300
+    assert (duplicate_count < max_duplicate_count / 4) == is_busy

@@ -139,7 +139,8 @@ class IdleWork:
         max_count = 1 + int(compute_optional_rate(state) * elapsed_ms / 1000)
         host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
         choices = list[_Choice]()
-        if not self._spares.must_precede_duplicates(time_ms, host_count):
+        # Colluders can attract a duplicate, so it gets only the time that spares leave.
+        if not self._spares.has_backlog(time_ms, host_count):
             choices += islice(self._iterate_duplicates(time_ms, queued, is_available), max_count)
         is_available[[choice.auditor for choice in choices]] = False
         # During a re-derivation, idle hosts are needed as substitutes.

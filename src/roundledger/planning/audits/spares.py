@@ -59,10 +59,7 @@ class SpareQueue:
     def clear_rows(self) -> None:
         self._candidates = self._candidates[:0]
 
-    def must_precede_duplicates(self, time_ms: int, host_count: int) -> bool:
-        """Return whether a false pass has shown collusion, and the fleet lacks time for both."""
-        if not self._state.audits.disproved_passes:
-            return False
+    def has_backlog(self, time_ms: int, host_count: int) -> bool:
         self._drop_closed()
         is_late = self._candidates["due_ms"] + self._state.policy.round_ms <= time_ms
         return bool(np.count_nonzero(is_late) > MAX_LATE_SHARE * host_count)
