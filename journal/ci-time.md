@@ -35,3 +35,28 @@ seeds about 9,000, so with the integration tests 32 cores need over 700 s howeve
 | The kernels compile in six processes | 28 s instead of 84, one run each |
 | The seeds run at idle priority beside both test stages | Not measured alone. On hyperthreads they still slow the tests |
 | The integration tests have their own environment, installed during `make test` | Takes 144 s off the critical path |
+
+## Side by side
+
+The next run took 963 s: installation 94, `make test` 332, and then the integration tests. On a loaded machine the unit tests used 6,850 core-seconds, the integration
+tests 9,250 and the seeds about 6,500. Processes that the tests start had 10,800 of those; a server needs 1.4 s to import its modules and load its kernels.
+
+| Change | Effect, in core-seconds on a loaded machine |
+|---|---|
+| Both test stages run side by side, and the integration extra installs from the start | The stages no longer end with idle cores. Not measured alone |
+| The leader's crashes fork from one simulation | 50 to 23 for one case, with the same trace digest in each of its 39 runs |
+| Triton's interpreter patches its language once per module | 114 to 78 for one of five cases |
+| It omits overflow checks whose result it discards | 78 to 47 |
+| The simulator memoizes signature checks and beacon hashes | Five seeds: 37.9 and 37.4 to 36.3 and 36.4, with the same traces |
+| Installed packages compile on all cores | Moves 20 from one core to all |
+| Every pytest session compiles `src` | Under `PYTHONDONTWRITEBYTECODE`, only `make test` had done so, and servers of other runs compiled each module at each start |
+
+| Rejected | Measurement |
+|---|---|
+| Sharing set-up between seeds | Wrong guess: a seed's time is in about 128,000 callbacks and 12,000 messages, and 83% of it is in the interpreter |
+| Higher thresholds of the garbage collector in the tests | 52.2 and 54.0 to 52.8 and 54.0 for 16 tests |
+| Huge pages, or `malloc` for Python's objects | 38.3 each, against 39.8 in another minute: within the noise |
+| conda-forge's Python 3.14 for the seeds | 34.3 and 32.2 to 30.7 and 27.2 for five seeds, with the same traces. In CI, a third environment would cost a third of that gain. It pays for long runs |
+| Loading cached kernels without Numba's `refresh` | 0.24 s of a server's 1.37. It would make every node depend on which symbols a private function of Numba registers |
+
+The remaining work is about 21,500 core-seconds, or 670 s on 32 cores after an installation of about 70 s.

@@ -1,5 +1,6 @@
 """Compares a contribution of the Triton kernels with the CPU's. Run it with TRITON_INTERPRET=1."""
 
+import dataclasses
 import sys
 
 import numpy as np
@@ -26,14 +27,26 @@ def convert_float(values, input_dtype, output_dtype, rounding_mode):
 
 
 def patch_interpreter():
-    patch_tensor = interpreter._patch_lang_tensor
+    patch_tensor, patch_language = interpreter._patch_lang_tensor, interpreter._patch_lang
+    patched_modules = set()
 
     def patch_index(tensor, scope):
         """NumPy 2.4 no longer converts an array of one element to an integer."""
         patch_tensor(tensor, scope)
         scope.set_attr(tensor, "__index__", lambda self: int(self.handle.data.item()))
 
+    def patch_language_once(function):
+        """The interpreter would patch `triton.language` at every call, which takes milliseconds."""
+        if function.__module__ not in patched_modules:
+            patched_modules.add(function.__module__)
+            patch_language(function)
+        return interpreter._LangPatchScope()
+
     interpreter._convert_float, interpreter._patch_lang_tensor = convert_float, patch_index
+    interpreter._patch_lang = patch_language_once
+    # Without `debug`, it would compute each overflow check and then discard the result.
+    builder = interpreter.interpreter_builder
+    builder.options = dataclasses.replace(builder.options, sanitize_overflow=False)
 
 
 def compare_selections(backend):
