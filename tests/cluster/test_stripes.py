@@ -125,9 +125,9 @@ def test_the_real_size_benchmark_checks_a_rollback(tmp_path):
     command = [sys.executable, "-m", "benchmarks.real_size", "--directory", tmp_path, *options]
     report = json.loads(subprocess.check_output(command, timeout=TIMEOUT_SECONDS))
     assert (report["final_rounds"], report["rollback_rounds"], report["violations"]) == (2, 2, 0)
-    phases = [
-        report["phases"][name]["half"] for name in ("result_derived", "committed", "accepted")
-    ]
-    assert 0 < phases[1] < phases[2] and phases[0] < phases[2]
+    names = "result_derived", "accepted", "committed", "next_seal"
+    derived, accepted, committed, next_seal = (report["phases"][name]["half"] for name in names)
+    # An observer of the ledger records the last two, and it can lag behind the hosts.
+    assert derived < accepted and 0 < committed < next_seal
     assert report["server_peak_memory_bytes"] > 0
     assert report["requests"]["upload_stripe"]["count"] >= 4 * 3 * 2
