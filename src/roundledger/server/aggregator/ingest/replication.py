@@ -92,6 +92,10 @@ class Replicator:
         if stored:
             pending.write_start_ms = min(pending.write_start_ms, get_monotonic_ms())
             self._start_write(pending, stored)
+        elif pending.stage is Stage.UNCONFIRMED:
+            # The host waits, and on full links `run_adoption` can take a whole round length.
+            with suppress(StorageError):
+                await self._adopt_updates([pending])
         if wait_ms:
             await pending.wait_while_in(Stage.REPLICATING, Stage.DURABLE, timeout_ms=wait_ms)
         while pending.stage is Stage.REPLICATING:  # A retry may have started another write.
