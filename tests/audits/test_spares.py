@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
-from roundledger.ledger.table.layout import RowSet
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.owner.setup.settings import AuditSettings, RunSettings
@@ -14,7 +13,7 @@ from roundledger.protocol.draws import AuditorWeight, DrawAudits, DrawKind, Upda
 from tests.audits.test_repeats import create_script
 
 
-def create_passed_round():
+def create_queue():
     """The first two auditors have three times the weight of the others."""
     script = create_script(host_count=200, auditor_count=10, repeat_ppm=0, best_effort=False)
     state, heavy = script.state, script.auditors[:2]
@@ -23,28 +22,43 @@ def create_passed_round():
     round_ = script.open_round()
     script.accept_hosts()
     script.run_planner()
+    auditors = {
+        script.get_contribution(1, draw.host_index).row: draw.auditor_indexes[0]
+        for draw in script.list_draws()
+    }
     spares = SpareQueue(state, DrawGenerator(state, script.keyed_run.beacon.compute_value))
-    spares.record_shares()
-    script.answer_audits()
-    assert not state.table.count_members(RowSet.PENDING)
-    script.disconnect_auditors(heavy)  # Which ends their shares.
-    spares.add_rows(round_.list_rows(), script.time_ms)
-    return script, round_, spares
+    rows = round_.list_rows()
+    spares.add_rows(rows, state.table.find_participants(map(auditors.get, rows)), script.time_ms)
+    return script, auditors, spares
 
 
-def test_passes_of_a_key_with_a_large_share_get_spare_audits_first():
-    script, round_, spares = create_passed_round()
-    passers = {item.row: item.audits.auditor_indexes[0] for item in round_.iterate_contributions()}
-    rows = spares.take_rows(1, script.time_ms + script.state.policy.round_ms)
-    order = [passers[row] in script.auditors[:2] for row in rows]
+def test_audits_of_a_key_with_a_large_share_get_spares_first():
+    script, auditors, spares = create_queue()
+    rows = spares.take_rows(1, script.time_ms + 2 * script.state.policy.round_ms)
+    order = [auditors[row] in script.auditors[:2] for row in rows]
     assert Counter(order[:60]) == {True: 60} and len(order) == 200
 
 
-def test_time_of_a_pass_does_not_tell_when_its_spare_is_assigned():
-    script, _, spares = create_passed_round()
-    times_ms = (script.time_ms + i * script.state.policy.round_ms // 4 for i in range(5))
+def test_time_of_a_draw_does_not_tell_when_its_spare_is_assigned():
+    script, _, spares = create_queue()
+    times_ms = (script.time_ms + i * script.state.policy.round_ms // 4 for i in range(2, 7))
     first_count, *counts = (len(list(spares.take_rows(1, time_ms))) for time_ms in times_ms)
     assert first_count <= 2 and min(counts) >= 30 and first_count + sum(counts) == 200
+
+
+def test_auditor_that_withholds_its_pass_does_not_delay_the_spare():
+    script = create_script(repeat_ppm=1)
+    script.run_rounds()
+    script.answer_audits()  # Which measures the auditors.
+    script.open_round()
+    script.accept_hosts([0])
+    script.run_planner()
+    [drawn_index] = script.list_draws()[-1].auditor_indexes
+    for _ in range(7):
+        script.advance_time(script.state.policy.round_ms // 4)
+        script.answer_audits(lambda index, task: index != drawn_index)
+    assert not script.get_contribution(2, 0).is_reexecuted
+    assert 2 in {draw.round_number for draw in script.list_draws(DrawKind.SPARE)}
 
 
 def count_optional_draws(duties, **audit_fields):

@@ -4,9 +4,10 @@ The leader chooses these auditors, so their passes never count. Their challenges
 """
 
 from collections import Counter
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from contextlib import closing
 from itertools import islice
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -15,8 +16,7 @@ from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.audits.draw_inputs import build_draws
 from roundledger.ledger.audits.draws import can_assign
 from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT
-from roundledger.ledger.audits.lifecycle import is_fully_audited
-from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
+from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, can_raise_repeat_rate
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import (
     MISSING,
@@ -42,6 +42,7 @@ from roundledger.planning.audits.spares import SpareQueue
 from roundledger.planning.audits.weights import Devices
 from roundledger.protocol.draws import Draw
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
+from roundledger.protocol.manifest import AuditPolicy
 
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
@@ -105,14 +106,13 @@ class IdleWork:
     def add_unanswered(self, rows: Integers, time_ms: int) -> None:
         table = self._state.table
         self._predictor.record_acceptances(table.contributions["executor"][rows], time_ms)
-        self._spares.record_shares()
-        ids = self._select_enabled(rows, includes_sampled=True) + table.first_id
+        ids = rows[self._select_by_policy(rows, attrgetter("best_effort"))] + table.first_id
         self._unanswered_ids = np.concatenate((self._unanswered_ids, ids))
 
-    def add_unrepeated(self, rows: Integers, time_ms: int) -> None:
-        """In a sampled round, idle capacity is better spent on unaudited contributions."""
-        if len(rows := self._select_enabled(rows, includes_sampled=False)):
-            self._spares.add_rows(rows, time_ms)
+    def add_drawn(self, rows: Integers, auditors: Integers, time_ms: int) -> None:
+        """The contributions of these first audits may get a spare."""
+        if (is_enabled := self._select_by_policy(rows, can_raise_repeat_rate)).any():
+            self._spares.add_rows(rows[is_enabled], auditors[is_enabled], time_ms)
 
     def clear_spare_order(self) -> None:
         self._spares.clear_rows()
@@ -152,15 +152,12 @@ class IdleWork:
         indexes = list(zip(table.list_indexes(np.array(auditors)), strict=True))
         return build_draws(table, np.array(rows), [KINDS[kind] for kind in kinds], indexes)
 
-    def _select_enabled(self, rows: Integers, includes_sampled: bool) -> Integers:
+    def _select_by_policy(self, rows: Integers, is_enabled: Callable[[AuditPolicy], bool]) -> Mask:
         state = self._state
-        is_enabled = [
-            round_.audits.policy.best_effort
-            and (includes_sampled or is_fully_audited(state, round_))
-            for round_ in state.rounds.values()
-        ]
-        offsets = state.table.contributions["round_number"][rows] - state.final_round - 1
-        return rows.compress(np.array(is_enabled, bool)[offsets])
+        flags = np.array([is_enabled(item.audits.policy) for item in state.rounds.values()], bool)
+        return np.asarray(
+            flags[state.table.contributions["round_number"][rows] - state.final_round - 1]
+        )
 
     def _start_period(self, time_ms: int) -> None:
         state, newest = self._state, self._state.rounds[self._state.last_opened_round]

@@ -1,4 +1,4 @@
-"""The secret order in which contributions with one pass get a spare audit.
+"""The secret order in which contributions with one required audit get a spare audit.
 
 Colluders finalize fakes in proportion to their share of the audits, so the passes of a key with a
 large share come first. See journal/required-repeats.md and journal/spares-against-duplicates.md.
@@ -10,13 +10,15 @@ import numpy as np
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import Integers, Location, Status
+from roundledger.ledger.table.layout import Integers, Location, Repeat
 from roundledger.planning.samples import extend_array
 
 # A key's peak share falls by this factor per round, so that it cannot shed a share after a draw.
 PEAK_SHARE_DECAY = 0.95
 # Of the powers 0 to 2 of the share, this one gives the least to colluders of the worst speed.
 SHARE_EXPONENT = 1.5
+# In round lengths. Most first audits have ended by then, and those that are repeated need no spare.
+MIN_DELAY = 0.5
 # Spares are late if this many per host have been due for a round length.
 MAX_LATE_SHARE = 0.02
 
@@ -31,29 +33,27 @@ class SpareQueue:
         self._peak_shares = np.zeros(0)
         self._candidates = np.zeros(0, _CANDIDATE)
 
-    def record_shares(self) -> None:
-        """Call whenever auditors are drawn."""
-        auditors, shares = self._generator.list_shares()
-        peaks = extend_array(self._peak_shares, len(self._state.table.participants))
-        peaks[auditors] = np.maximum(peaks[auditors], shares)
-        self._peak_shares = peaks
-
     def start_period(self) -> None:
         self._peak_shares *= PEAK_SHARE_DECAY
         self._drop_closed()
 
-    def add_rows(self, rows: Integers, time_ms: int) -> None:
-        """Each is due at a secret time within one round length.
+    def add_rows(self, rows: Integers, auditors: Integers, time_ms: int) -> None:
+        """Call when `auditors` are drawn for the first audits of `rows`.
 
-        Otherwise colluders could all become idle when one of them passes a fake, and get its spare.
+        Each is due at a secret time that does not depend on its pass. Otherwise a colluder could
+        pass too late for a spare, or at the moment when all its partners become idle.
         """
-        self.record_shares()  # An earlier leader may have drawn these auditors.
-        table, added = self._state.table, np.zeros(len(rows), _CANDIDATE)
-        numbers = self._generator.compute_numbers("spare", rows)
-        offsets, passes = table.list_assignments(rows, Status.COUNTED)
-        added["id"], added["priority"] = rows + table.first_id, numbers
-        added["priority"][offsets] *= self._peak_shares[passes["auditor"]] ** SHARE_EXPONENT
-        added["due_ms"] = time_ms + numbers % self._state.policy.round_ms
+        table, round_ms = self._state.table, self._state.policy.round_ms
+        ready, shares = self._generator.list_shares()
+        self._peak_shares = peaks = extend_array(self._peak_shares, len(table.participants))
+        peaks[ready] = np.maximum(peaks[ready], shares)
+        numbers, added = (
+            self._generator.compute_numbers("spare", rows),
+            np.zeros(len(rows), _CANDIDATE),
+        )
+        added["id"] = rows + table.first_id
+        added["priority"] = numbers * peaks[auditors] ** SHARE_EXPONENT
+        added["due_ms"] = time_ms + int(MIN_DELAY * round_ms) + numbers % round_ms
         self._candidates = np.concatenate((self._candidates, added))
 
     def clear_rows(self) -> None:
@@ -80,8 +80,9 @@ class SpareQueue:
             self._candidates = np.delete(candidates, order[:used_count])
 
     def _drop_closed(self) -> None:
-        """Keep only the contributions that still fill a slot."""
+        """Keep only the contributions that still fill a slot, and have no required repeat."""
         table = self._state.table
         held = self._candidates[self._candidates["id"] >= table.first_id]
-        locations = table.contributions["location"][held["id"] - table.first_id]
-        self._candidates = held[locations == Location.SLOT.value]
+        rows, items = held["id"] - table.first_id, table.contributions
+        is_filled = items["location"][rows] == Location.SLOT.value
+        self._candidates = held[is_filled & (items["repeat"][rows] != Repeat.YES.value)]

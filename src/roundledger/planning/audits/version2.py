@@ -1,6 +1,7 @@
 """Plans the audits of a version 2 ledger, which the leader draws from each round's secret."""
 
 from collections.abc import Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -153,7 +154,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         if not is_urgent and time_ms < self._last_draw_ms + compute_batch_interval_ms(state):
             return None
         rows, reasons = np.array(selected, np.int64).reshape(-1, 2).T
-        repeats = self._draw_repeats(time_ms)
+        repeats = self._draw_repeats()
         draws = self._draw_auditors(time_ms, rows, reasons, capacity)
         busy_indexes = {index for draw in draws for index in draw.auditor_indexes}
         command = DrawAudits(
@@ -182,12 +183,11 @@ class AcceptanceDrawPlanner(AuditPlanner):
         names = map(REASONS.__getitem__, reasons.tolist())
         return tuple(map(Selection, *slots, table.list_ids(rows), names))
 
-    def _draw_repeats(self, time_ms: int) -> tuple[RepeatDraw, ...]:
+    def _draw_repeats(self) -> tuple[RepeatDraw, ...]:
         table = self._state.table
         if not len(rows := table.list_members(RowSet.UNDRAWN_REPEAT)):
             return ()
         is_repeated = self._generator.select_repeated(rows)
-        self._idle_work.add_unrepeated(rows[~is_repeated], time_ms)
         checksums = compute_input_checksums(table, rows).tolist()
         return tuple(map(RepeatDraw, table.list_ids(rows), is_repeated.tolist(), checksums))
 
@@ -214,6 +214,11 @@ class AcceptanceDrawPlanner(AuditPlanner):
             )
             draws = [draws[i] for i in is_balanced.argsort(kind="stable").argsort().tolist()]
         is_drawn = np.array([bool(draw.auditor_indexes) for draw in draws], bool)
-        is_first = (reasons <= ReasonCode.SCREEN.value) & (contributions["attempt"][rows] == 0)
-        self._idle_work.add_unanswered(rows[is_drawn & is_first], time_ms)
+        is_first = is_drawn & (reasons <= ReasonCode.SCREEN.value)
+        is_unanswered = is_first & (contributions["attempt"][rows] == 0)
+        self._idle_work.add_unanswered(rows[is_unanswered], time_ms)
+        # Replacements after a timeout repeat each other.
+        is_first &= contributions["replacement_count"][rows] == 0
+        first_indexes = (draw.auditor_indexes[0] for draw in compress(draws, is_first))
+        self._idle_work.add_drawn(rows[is_first], table.find_participants(first_indexes), time_ms)
         return [draw for draw in draws if draw.auditor_indexes]
