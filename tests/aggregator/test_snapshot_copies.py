@@ -8,6 +8,7 @@ from roundledger.server.aggregator import peers
 from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.store.states import StateStore
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_step_in_place import get_member, record_calls, run_derived_rounds
 from tests.simulation.loop import wait_until
 
 
@@ -66,3 +67,32 @@ async def test_wrong_bytes_of_one_member_never_become_a_snapshot(monkeypatch):
     monkeypatch.setattr(GroupHandler, "get_object", corrupt_first_object)
     await replace_first_member(cluster)
     assert wrong_requests and not cluster.get_metric(0, "damaged_files_total")
+
+
+@run_simulated
+async def test_a_new_member_sums_again_from_the_final_snapshot_of_its_peers(monkeypatch):
+    """The rollback abandons the state that it has copied."""
+    cluster = await Cluster(12, cache_bytes=1).start()
+    await run_derived_rounds(cluster, 2, is_finalized=True)
+    await run_derived_rounds(cluster, 4)
+    cluster.crash_node(0)
+    cluster.disks[0].wipe()
+    cluster.start_node(0)
+    await cluster.wait_until_ready()
+    member, peer_states = get_member(cluster), get_member(cluster, 1).states
+    await wait_until(member.states.list_snapshots)
+    peer_round = peer_states.list_snapshots()[-1].round_number
+    assert member.states.get_snapshot_round() == 6 > peer_round > cluster.state.final_round
+    while cluster.state.final_round < peer_round:
+        await cluster.finalize_oldest_round()
+        await asyncio.sleep(2)
+    assert member.states.get_final_snapshot_round() == peer_round
+
+    steps = record_calls(monkeypatch, member.deriver.stepper, "take_step")
+    cluster.replica.convict_participant(0)
+    while cluster.state.head_round < 6:
+        await cluster.fill_round()
+        await cluster.close_round(vote_count=3)
+    await asyncio.sleep(1)
+    assert [arguments[0] for arguments in steps] == list(range(peer_round + 1, 7))
+    assert member.states.can_rebuild(6) and member.store.catalog.last_gap_round == peer_round

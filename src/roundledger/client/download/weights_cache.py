@@ -41,8 +41,9 @@ MAX_VERSION_COUNT = 40
 MAX_PARALLEL_STRIPES = 8
 # Per stripe. A rollback replaces about this many rounds: the window and the open one.
 MAX_PARALLEL_DELTAS = 5
-# This many are added in one pass and share one hash. See journal/batched-catch-up.md.
-MAX_DELTAS_PER_PASS = 60
+# This many are added in one pass and share one hash. See journal/batched-catch-up.md. A large
+# model's longest path, of 245 deltas, then takes four passes.
+MAX_DELTAS_PER_PASS = 62
 # A cache of one version keeps this many deltas, as far as they fit this share of the weights.
 MAX_RECENT_DELTAS = 12
 RECENT_DELTAS_FRACTION = 1 / 16

@@ -81,14 +81,15 @@ class Aggregator:
         ledger.defer_first_anchor()
         self._dataset = DatasetService(context, settings, ledger, dataset)
         held_stripes: list[Stripe] = []
+        backlog = WriteBacklog(stripe_count=1)
         self._shared = shared = SharedComponents(
             context,
             ledger,
             held_stripes,
             EquivocationDetector(context, settings, ledger),
             FingerprintStore(context, settings, ledger),
-            WriteBacklog(stripe_count=1),
-            BulkPacer(ledger, held_stripes, context.core_count),
+            backlog,
+            BulkPacer(ledger, held_stripes, context.core_count, backlog.admission.is_overloaded),
             DiskSpace(context, ledger, held_stripes, settings.min_free_bytes),
             ArchiveClient(context, archive) if archive else None,
             ArchiveClient(context, backup_archive, "backup_archive") if backup_archive else None,

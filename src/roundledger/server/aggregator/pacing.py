@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext
 
 from roundledger.concurrency import get_monotonic_ms
@@ -19,17 +19,28 @@ MAX_DISTRIBUTION_ROUND_FRACTION = 1 / 10
 # long, and until this share of a round has passed at the latest.
 QUIET_INTERVAL_MS = 500
 MAX_DELAY_ROUND_FRACTION = 1 / 5
+# Bulk work also pauses while a sealed round is derived, and while uploads wait after the first of
+# these shares of a round, but never beyond the second. It thus advances in every round.
+PAUSE_ROUND_FRACTIONS = 1 / 3, 2
+PAUSE_POLL_INTERVAL_MS = 100
 # Half of a process's threads.
 MAX_DERIVATION_THREAD_COUNT = 16
 
 
 class BulkPacer:
-    def __init__(self, ledger: LedgerView, stripes: Sequence[Stripe], core_count: int) -> None:
-        """`stripes` changes when a copy moves."""
+    def __init__(
+        self,
+        ledger: LedgerView,
+        stripes: Sequence[Stripe],
+        core_count: int,
+        is_overloaded: Callable[[], bool] = bool,
+    ) -> None:
+        """`stripes` changes when a copy moves. `is_overloaded` tells whether uploads wait."""
+        self._is_overloaded = is_overloaded
         self._ledger = ledger
         self._stripes = stripes
-        self._transfer_count = self._urgent_count = 0
-        self._urgent_end_ms = -math.inf
+        self._transfer_count = self._urgent_count = self._result_count = 0
+        self._urgent_end_ms = self._result_end_ms = -math.inf
         # The event loop needs no core of its own, because it is idle between a seal and its commit.
         self.derivation_permits = asyncio.Semaphore(min(core_count, MAX_DERIVATION_THREAD_COUNT))
         self.memory = MemoryBudget(stripes)
@@ -88,8 +99,38 @@ class BulkPacer:
             self._urgent_count -= 1
             self._urgent_end_ms = get_monotonic_ms()
 
+    @contextmanager
+    def prioritize_result(self) -> Iterator[None]:
+        """Enter this to derive a sealed round."""
+        self._result_count += 1
+        try:
+            with self.prioritize_delta():
+                yield
+        finally:
+            self._result_count -= 1
+            self._result_end_ms = get_monotonic_ms()
+
+    async def wait_for_results(self) -> None:
+        """A stripe that is behind the head yields to those whose results a commit may await.
+
+        Its group has committed without it. It resumes before the next round could need it.
+        """
+        ledger = self._ledger
+        while (now_ms := get_monotonic_ms()) < ledger.round_closed_ms + self.max_delay_ms:
+            if not self._result_count and now_ms > self._result_end_ms + QUIET_INTERVAL_MS:
+                return
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_MS / 1000)
+
     def _compute_delay_ms(self) -> float:
         now_ms = get_monotonic_ms()
+        round_ms, elapsed_ms = (
+            self._ledger.state.policy.round_ms,
+            now_ms - self._ledger.round_closed_ms,
+        )
+        start_ms, end_ms = (fraction * round_ms for fraction in PAUSE_ROUND_FRACTIONS)
+        is_busy = self._result_count or (elapsed_ms > start_ms and self._is_overloaded())
+        if is_busy and elapsed_ms < end_ms and self.max_delay_ms:
+            return PAUSE_POLL_INTERVAL_MS
         quiet_end_ms = (now_ms if self._urgent_count else self._urgent_end_ms) + QUIET_INTERVAL_MS
         return min(quiet_end_ms, self._ledger.round_closed_ms + self.max_delay_ms) - now_ms
 

@@ -134,6 +134,9 @@ class Deriver:
         state, newest = self._ledger.state, self._get_newest_commit()
         self._sums.release_running_sums(min(self.get_derived_round(), state.head_round))
         if newest is None or newest.round_number < state.head_round:
+            if newest and self._stripe.holds_one_state and state.sealed_rounds:
+                await self._pacer.wait_for_results()
+                newest = self._get_newest_commit()
             with self._pacer.prioritize_delta():
                 await self._catch_up(newest)
             return
@@ -145,7 +148,7 @@ class Deriver:
         round_ = state.rounds.get(RoundNumber(newest.round_number + 1))
         awaits_commit = bool(self._unconfirmed) and not self.candidates
         if round_ and round_.seal_index is not None and not awaits_commit:
-            with self._pacer.prioritize_delta():
+            with self._pacer.prioritize_result():
                 await self._prepare_candidate(newest, round_, round_.seal_index)
             return
         if self._stall_timer.has_expired and self.candidates and not self._states.list_cached():

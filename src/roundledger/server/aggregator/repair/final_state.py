@@ -4,7 +4,9 @@ A new member copies only the head's state, which a rollback abandons, and of an 
 the result file. It therefore also needs the state of a final round that is at least as late.
 """
 
+import asyncio
 from collections import Counter
+from contextlib import suppress
 
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
@@ -19,6 +21,9 @@ from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import MAX_AWAITING_SUM_COUNT, RoundSum
 from roundledger.server.aggregator.tasks import RetrySchedule
+
+# A peer's final snapshot is copied if it shortens a rollback's replay by this many rounds.
+MIN_SAVED_ROUND_COUNT = 2
 
 
 class FinalStateRepairer:
@@ -38,7 +43,7 @@ class FinalStateRepairer:
         self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         # These final rounds were found to replay from this disk, at that `damage_count`.
         self._local_rounds = range(0)
-        self._damage_count = 0
+        self._damage_count = self._asked_round = 0
 
     def can_roll_back(self) -> bool:
         return not self._list_unchecked_rounds()
@@ -47,6 +52,31 @@ class FinalStateRepairer:
         is_derived = self._deriver.get_derived_round() >= self._store.ledger.require_final_round()
         if is_derived and (remote_round := await self._find_remote_round()):
             await self._retries.attempt_all([remote_round], self._store_state)
+        elif is_derived:
+            await self._shorten_replay()
+
+    async def _shorten_replay(self) -> None:
+        """Until the state that it copied is final, a rollback would replay more than on its peers.
+
+        The group would then wait for its slowest other member. This asks once per final round.
+        """
+        store, own_round = self._store, self._states.get_final_snapshot_round()
+        min_round, final_round = own_round + MIN_SAVED_ROUND_COUNT, store.ledger.state.final_round
+        is_behind = own_round < store.catalog.last_gap_round and min_round <= final_round
+        has_room = store.space.has_room(store.stripe.state_bytes, SpaceUse.OPTIONAL)
+        if (
+            store.stripe.holds_one_state
+            and is_behind
+            and has_room
+            and self._asked_round < final_round
+        ):
+            await self._pacer.wait_for_state_transfers()
+            await self._pacer.wait_for_distribution()
+            # The peers must have learned of that finality too.
+            await asyncio.sleep(store.stripe.settings.retry_interval_ms / 1000)
+            with suppress(RequestError):
+                await self._copier.copy_snapshot(min_round)
+            self._asked_round = final_round
 
     async def _store_state(self, min_round: int) -> None:
         """Store the state of a final round from `min_round` on, or the sum of that round."""

@@ -274,7 +274,13 @@ class StateCopier:
         commit = await self._store.load_commit(key.round_number)
         try:
             with closing(await asyncio.to_thread(self._states.get_file(key).open_parts)) as parts:
-                await self._objects.write_state(self._stripe, window, commit, parts.read_range)
+                await self._objects.write_state(
+                    self._stripe,
+                    window,
+                    commit,
+                    parts.read_range,
+                    self._pacer.wait_for_distribution,
+                )
         except (DamagedRecordError, VerificationError):
             await self._states.check_snapshot(key)
             raise

@@ -127,6 +127,10 @@ class RoundCatalog:
         self.last_gap_round = max(self.last_gap_round, round_number)
         self._on_change()
 
+    def discard_gaps(self, head_round: int) -> None:
+        """A rollback has abandoned the later rounds, and with them any state that was copied."""
+        self.last_gap_round = min(self.last_gap_round, head_round)
+
     def get_task_rounds(self, task: RoundTask) -> Set[int]:
         return self._tasks[task]
 

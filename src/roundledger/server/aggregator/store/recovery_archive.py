@@ -6,7 +6,7 @@ See journal/recovery-from-the-archive.md.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from random import Random
 
@@ -124,7 +124,12 @@ class RecoveryObjects:
         return True
 
     async def write_state(
-        self, stripe: Stripe, window: int, commit: StripeCommit, read_part: PartReader
+        self,
+        stripe: Stripe,
+        window: int,
+        commit: StripeCommit,
+        read_part: PartReader,
+        wait_for_turn: Callable[[], Awaitable[None]],
     ) -> None:
         """Raise `VerificationError`, and write no record, unless the state has those digests."""
 
@@ -139,10 +144,12 @@ class RecoveryObjects:
                 return keys[index], data
 
             for start in range(0, count, MAX_CONCURRENT_OBJECTS):
+                await wait_for_turn()
                 indexes = range(count)[start : start + MAX_CONCURRENT_OBJECTS]
                 blocks = await asyncio.to_thread(list, map(read_block, indexes))
                 infos = await map_objects(lambda item: self.client.ensure_object(*item), blocks)
                 digests += (info.summary.digest for info in infos)
+                del blocks
             if hasher.digest() != commit.state_digests[part_index]:
                 raise VerificationError(f"the snapshot of round {commit.round_number} is damaged")
             return tuple(digests)

@@ -123,6 +123,7 @@ class StateStore:
         ledger = self._store.ledger
         if self._cached_epoch != ledger.state.epoch:
             self._cached_epoch = ledger.state.epoch
+            self._store.catalog.discard_gaps(ledger.state.head_round)
             kept = [held for held in self._cached if not ledger.is_abandoned(held.commit)]
             if self._stripe.holds_one_state and self._cached and not kept:
                 self._abandoned = self._cached[-1]
