@@ -191,3 +191,18 @@ The machines were idle for half of the time. Fewer stolen cycles explain an unkn
 
 The run above failed for lack of memory, and its fixes have run only on slices. Does the same run on the same 24 machines now reach a goodput of 0.98, with no node killed?
 One machine cannot answer that: the run holds 60 GB of optimizer state beside the hosts' weights, and writes 48 GB per round.
+
+Commit 511c7d32, with the [memory budget](memory-budget.md). The leader's machine was destroyed in round 5, and an empty one started 135 s later.
+
+**Nearly: goodput was 0.977.** No node was killed, 8,383 contributions were final and audited, all 16 stripes were right, and all fourteen rounds replayed from their sums.
+Aggregators peaked at 2.8 to 2.9 GB, the replacement at 3.1 GB, and the one that screens at 3.45 GB. Servers used 472 core-seconds per round. Fourteen rounds took 28 s too long:
+
+| Seconds | Cause | Evidence |
+|---|---|---|
+| 13 | Rounds 6 and 7 were sealed late, while one group had two members | The new leader's machine had no idle time for a minute. It read 60 to 90 MB/s for the archive through the upload peak, so relays timed out. Forty hosts then waited for another 20 to 30 s on idle servers |
+| 11.5 | Summing four rounds again took 51 s | The slowest were the two peers of the replacement, which each share their core with a replica |
+| 3.4 | The last commit | Goodput counts until the next round opens |
+
+The forty hosts had met a bug. If a relay times out after both members have stored the stripe, neither knows of a majority. A host's retry then started nothing, and waited for the periodic
+adoption, whose interval is half a round on full links. A retry now adopts the update at once. In a simulated outage of 1 s in a round of 10 s, the upload took 6.6 s before, and takes under 2 s.
+The first guess was that the replacement's own slow writes had held the seal, but the delayed uploads had started 40 s before it did.
