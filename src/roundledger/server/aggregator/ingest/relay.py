@@ -23,7 +23,7 @@ from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 
 # The limits of the queues to one member, over all stripes. Repair fetches what they drop.
-MAX_QUEUE_BYTES = 512 * MEBIBYTE
+MAX_QUEUE_BYTES = 128 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
 # A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
 MAX_CONCURRENT_BATCHES = 4
