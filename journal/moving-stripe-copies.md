@@ -44,3 +44,16 @@ costs no request, duties carry no groups, and the clients that preferred the sou
 ## Cost
 
 Calculated: a stripe of 100 million parameters has 1.2 GB of state, about 1 GB per unarchived round and 47 MB of backup per archived one. After a month, the backups are 1.4 TB, which is 3 hours at 1 Gbit/s.
+
+## Later runs
+
+All are single runs on four cores of a shared machine, and none had a violation.
+
+| Run | Goodput |
+|---|---|
+| `machine-changes.toml`, seeds 11, 12 and 13 | 0.982, 0.980 and 0.984 |
+| Seed 13 before that, beside other tests on the same cores | 0.941 |
+| 38 rounds with 90% lean clients, seed 14 | 0.985, and 0.817 beside a second cluster on the same cores |
+| 100 million parameters in two stripes, six hosts, 15 s rounds: one machine replaces another, with crashes and a rollback | 0.938, from longer rounds alone |
+
+In the last, no aggregator's resident memory exceeded 1,731 MiB, where `plan` stated 2.4 GB. No limit was enforced.
