@@ -2,11 +2,15 @@
 
 import asyncio
 import os
+import re
 import signal
 from contextlib import asynccontextmanager
 
+import pytest
+
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.replaying.replay import replay_export
 from tests.cluster.support import TIMEOUT_SECONDS, start_test_run
@@ -109,7 +113,10 @@ def test_replicas_on_empty_directories_run_no_round(tmp_path):
     asyncio.run(run_scenario())
 
 
-def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path):
+@pytest.mark.parametrize("first_role", ["referee", "aggregator"])
+def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path, first_role):
+    """A replica that knows of the fork admits no referee, since its ledger may lack a removal."""
+
     async def run_scenario():
         async with start_checked_run(tmp_path) as test_run:
             cluster = test_run.cluster
@@ -120,9 +127,23 @@ def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path):
             for name in REPLICA_NAMES:
                 await cluster.copy_node_data(name, tmp_path / name)
                 await cluster.wipe_node(name)
-            cluster.start_nodes(*cluster.nodes)
-            for name in cluster.nodes:
+            anchors = {path: path.read_bytes() for path in tmp_path.rglob(ANCHOR_NAME)}
+            first_names = [name for name in cluster.nodes if name.startswith(first_role)]
+            cluster.start_nodes(*REPLICA_NAMES, *first_names)
+            for name in first_names:
                 await wait_for_log_text(test_run, name, "problem ledger_forked")
+            log_path = cluster.nodes["referee-0"].log_path
+            log_offset = len(log_path.read_text())
+            cluster.start_nodes(*set(cluster.nodes).difference(REPLICA_NAMES, first_names))
+            for name in set(cluster.nodes) - {"referee-0"}:
+                await wait_for_log_text(test_run, name, "problem ledger_forked")
+            if first_role == "aggregator":
+                refusal = re.compile("problem ledger_forked|replica-.: handshake failed")
+                await wait_until(
+                    lambda: refusal.search(log_path.read_text(), log_offset), 1000 * TIMEOUT_SECONDS
+                )
+            assert len(anchors) == len(cluster.nodes) - len(REPLICA_NAMES)
+            assert {path: path.read_bytes() for path in anchors} == anchors
             status = await test_run.retry_call("replica-0", GET_STATUS, Read())
             assert (status.is_serving, status.head_round, status.open_round) == (False, 0, None)
             for name in REPLICA_NAMES:
@@ -137,7 +158,7 @@ def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path):
     asyncio.run(run_scenario())
 
 
-def test_distant_leader_hands_over(tmp_path):
+def test_distant_leader_transfers_its_leadership(tmp_path):
     async def run_scenario():
         async with start_checked_run(tmp_path, use_proxies=True) as test_run:
             cluster = test_run.cluster
