@@ -206,3 +206,8 @@ Aggregators peaked at 2.8 to 2.9 GB, the replacement at 3.1 GB, and the one that
 The forty hosts had met a bug. If a relay times out after both members have stored the stripe, neither knows of a majority. A host's retry then started nothing, and waited for the periodic
 adoption, whose interval is half a round on full links. A retry now adopts the update at once. In a simulated outage of 1 s in a round of 10 s, the upload took 6.6 s before, and takes under 2 s.
 The first guess was that the replacement's own slow writes had held the seal, but the delayed uploads had started 40 s before it did.
+
+## With priorities for uploads and rollbacks
+
+Since then, a retry adopts its update, bulk work pauses for overloaded uploads and for a rollback, a replacement copies a final snapshot in advance, and the optimizer's kernel is faster.
+Do these recover the 5 s that the target needs? The losses came from single saturated cores beside a replica, which a slice on one machine does not reproduce. The machines and faults stay the same.
