@@ -5,12 +5,12 @@ See journal/client-weights-memory.md.
 
 import asyncio
 from collections import Counter, OrderedDict, deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from weakref import WeakValueDictionary
 
 from roundledger.client.download.downloads import Download
-from roundledger.client.download.lineage import Version
+from roundledger.client.download.lineage import DeltaStep, Version
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.training.codecs.base import Int32Array
@@ -36,6 +36,8 @@ class CachedStripe:
         self.partial_snapshot: tuple[Version, Download] | None = None
         # By digest: verified deltas that are not applied yet. They outlive a cancelled load.
         self.fetched_deltas: dict[Digest, Buffer] = {}
+        # Those whose downloads have begun, and which a later load continues.
+        self.started_deltas: set[Digest] = set()
         # The latest ones, which lead to the bases of audits without another download.
         self.recent_deltas: OrderedDict[Digest, Buffer] = OrderedDict()
         self.max_delta_count = max_delta_count
@@ -95,8 +97,14 @@ class CachedStripe:
         for versions in self.versions, self.live_versions, self._reclaimers:
             versions.clear()
 
+    def count_unstarted_deltas(self, steps: Iterable[DeltaStep]) -> int:
+        """A slow link must finish a path, although that grows by one step in every round."""
+        digests = (step.stripe_deltas[self.index] for step in steps)
+        return sum(i not in self.fetched_deltas and i not in self.started_deltas for i in digests)
+
     def keep_delta(self, digest: Digest, delta: Buffer) -> None:
         self.fetched_deltas.pop(digest, None)
+        self.started_deltas.discard(digest)
         self.recent_deltas.pop(digest, None)
         self.recent_deltas[digest] = delta
         if len(self.recent_deltas) > self.max_delta_count:

@@ -191,7 +191,7 @@ class WeightsCache:
             yield
         except (NotFoundError, VerificationError):
             self._lineage.links.clear()
-            stripe.fetched_deltas = {}
+            stripe.fetched_deltas, stripe.started_deltas = {}, set()
             stripe.recent_deltas.clear()
             if steps and steps[0].sign < 0:
                 stripe.discard_version(source)
@@ -205,22 +205,25 @@ class WeightsCache:
         weights_bytes = get_weights_bytes(self._recipe, stripe.index)
         max_step_count = -(-weights_bytes // get_delta_bytes(self._recipe, stripe.index))
         path = self._lineage.find_path(stripe.versions, target)
-        if stripe.partial_snapshot and not (path and len(path[1]) <= max_step_count):
+        if stripe.partial_snapshot and not (
+            path and stripe.count_unstarted_deltas(path[1]) <= max_step_count
+        ):
             version, download = stripe.partial_snapshot
             if target.round_number - version.round_number <= max_step_count:
                 with suppress(NotFoundError):
                     await _fetch_snapshot(downloader, stripe, version, download)
             path = self._lineage.find_path(stripe.versions, target)
+        max_distance = max_step_count + len(stripe.fetched_deltas.keys() | stripe.started_deltas)
         nearby_rounds = [
             version.round_number
             for version in stripe.versions
-            if abs(version.round_number - target.round_number) <= max_step_count
+            if abs(version.round_number - target.round_number) <= max_distance
         ]
         if path is None and nearby_rounds:
             rounds = [*nearby_rounds, target.round_number]
             first_round, reader = min(rounds) - max_step_count, Reader(downloader.session)
             path = await self._fetch_path(reader, stripe.versions, target, first_round, max(rounds))
-        if path and len(path[1]) <= max_step_count:
+        if path and stripe.count_unstarted_deltas(path[1]) <= max_step_count:
             return path
         if mirrored := await self._find_mirrored(
             downloader, stripe, target, digest, max_step_count
@@ -405,7 +408,8 @@ async def _fetch_deltas(
 
     missing = [key for key in round_numbers if key not in fetched and key not in held_digests]
     for start in range(0, len(missing), MAX_PARALLEL_DELTAS):
-        await run_concurrently(map(fetch_delta, missing[start : start + MAX_PARALLEL_DELTAS]))
+        stripe.started_deltas = set(batch := missing[start : start + MAX_PARALLEL_DELTAS])
+        await run_concurrently(map(fetch_delta, batch))
 
 
 async def _fetch_snapshot(
