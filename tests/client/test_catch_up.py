@@ -70,7 +70,7 @@ def test_only_the_versions_that_the_cache_keeps_are_hashed(history, monkeypatch)
         assert (
             hash_weights(asyncio.run(history.load_round(cache, number))) == history.digests[number]
         )
-    assert hash_mock.call_count == len([60, 120, 128, 129, 130])
+    assert hash_mock.call_count == len([62, 124, 128, 129, 130])
 
 
 def test_a_cancelled_load_keeps_its_deltas(history):
@@ -90,5 +90,5 @@ def test_a_cancelled_load_keeps_its_deltas(history):
 def test_damaged_weights_are_found_after_the_first_pass(history):
     cache = history.create_cache(1)
     cache.get_newest_stripe(0)[1][5] ^= 1
-    with pytest.raises(VerificationError, match="round 60 has digest"):
+    with pytest.raises(VerificationError, match="round 62 has digest"):
         asyncio.run(history.load_round(cache, 130))
