@@ -59,3 +59,11 @@ A hostile key can compute its trial honestly and fake later, which costs one res
 Exempting a header in the first tenth of a round restored that proof, and let every fast faulty machine cause a second rollback: an audit can take longer than a round, however short the slot is.
 The proof was never lost, because the key's first conviction has one. `roundledger proof` now takes the latest offence that has a short proof, and no header is exempt.
 The first version also exempted recomputed slots, and a returned key faked one as a substitute.
+
+**A trial is a pass.** The confirmed header stays in the state, and its acceptance records the referee's pass. Before, two auditors repeated it, and certificates did not count the referee's execution.
+
+## A restore turned a probation into a ban
+
+An independent check on real processes found it. Volunteers save the run's report at the rollback, when the probation is still pending, and the restored run imported that conviction as a ban and ignored later reports of it.
+A verdict now says whether a pending or active probation follows it, so the order of the reports does not matter. A key that has had its own probation in the importing run is banned, and one that inherited this very probation is not convicted again.
+The checker had no rule for imported probations, and the simulator drew none; both now do (`tests/ledger/test_lost_probation.py`).
