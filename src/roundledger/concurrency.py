@@ -131,3 +131,15 @@ async def wait_for_event(event: asyncio.Event, timeout_ms: int) -> None:
 def get_monotonic_ms() -> int:
     """Return the event loop's time, which the simulator controls."""
     return round(asyncio.get_running_loop().time() * 1000)
+
+
+async def await_shielded(awaitable: Awaitable[T]) -> T:
+    """Return the result of `awaitable`, which continues if the caller is cancelled.
+
+    Its error is then dropped. Since Python 3.14, `asyncio.shield` logs it with a traceback.
+    """
+    future = asyncio.ensure_future(awaitable)
+    if not future.done():
+        future.add_done_callback(lambda _: future.cancelled() or future.exception())
+        await asyncio.wait([future])
+    return future.result()

@@ -142,9 +142,9 @@ async def test_passes_of_all_gateways_and_replicas_share_one_entry(cluster, name
 
     with (
         patch.object(base, "MIN_BATCHING_HOST_COUNT", 1),
-        patch.object(base, "compute_batching_ms"),
+        patch.object(base, "compute_entry_spacing_ms"),
     ):
-        base.compute_batching_ms.return_value = 300
+        base.compute_entry_spacing_ms.return_value = 300
         await asyncio.gather(*map(submit_pass, audits, (name, name, other_name), (0, 1, 0)))
     assert [len(item.passes) for item in commands if type(item) is entries.RecordPasses] == [3]
 

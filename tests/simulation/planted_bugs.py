@@ -78,7 +78,7 @@ def acknowledge_uploads_on_a_minority(_, member_count):
     return 1
 
 
-@register_bug("P1", "server.aggregator.store.history_store:HistoryStore.delete_other_copies")
+@register_bug("P1", "server.aggregator.store.history_store:FinalRoundStore.delete_other_copies")
 def delete_updates_of_final_rounds(delete_other_copies, store, index):
     return delete_other_copies(store, replace(index, location=None))
 

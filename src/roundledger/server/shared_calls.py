@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Generic, TypeVar
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import await_shielded, get_monotonic_ms
 from roundledger.protocol.replies import ErrorReply, Position, RequestError, build_error
 from roundledger.server.caching import LruCache
 
@@ -32,7 +32,7 @@ class SharedCalls(Generic[KeyT, ValueT]):
     async def join_call(self, key: KeyT) -> ValueT:
         if (task := self._unstarted_tasks.get(key)) is None:
             task = self._unstarted_tasks[key] = asyncio.create_task(self._run_call(key))
-        if isinstance(result := await asyncio.shield(task), ErrorReply):
+        if isinstance(result := await await_shielded(task), ErrorReply):
             raise build_error(result)  # One exception object would collect every traceback.
         return result
 

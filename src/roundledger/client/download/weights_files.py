@@ -14,7 +14,7 @@ from roundledger.client.download.downloads import Download
 from roundledger.client.download.lineage import Version
 from roundledger.client.download.transfers import plan_weights
 from roundledger.client.duties.context import RunResources
-from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.concurrency import await_shielded, get_monotonic_ms, run_concurrently
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import DecodingError
@@ -77,7 +77,7 @@ class WeightsFiles:
             while True:
                 await asyncio.sleep(SAVE_INTERVAL_MS / 1000)
                 saving = asyncio.create_task(self._save_stripes(on_error))
-                await asyncio.shield(saving)
+                await await_shielded(saving)
         except asyncio.CancelledError:
             if saving:
                 await saving

@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 
 from roundledger.client.local.state_directory import read_record_kind
+from roundledger.concurrency import await_shielded
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record
@@ -60,7 +61,7 @@ class SigningHistory:
         if len(self._slots) > MAX_HEADER_COUNT:
             del self._slots[next(iter(self._slots))]
         # A cancelled job must not release the lock while its thread still writes.
-        if error := await asyncio.shield(self._write_slots()):
+        if error := await await_shielded(self._write_slots()):
             raise ConfigurationError(
                 f"a plug-in's host signs only what it can record for a restart: {error}"
             ) from error

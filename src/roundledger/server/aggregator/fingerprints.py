@@ -4,6 +4,7 @@ import asyncio
 import logging
 from contextlib import suppress
 
+from roundledger.concurrency import await_shielded
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.fingerprints import (
     FINGERPRINT_STRIPE,
@@ -105,7 +106,7 @@ class FingerprintStore:
         digests = await self._load_digests()
         if digest not in digests:
             # A cancelled request must not release the lock while its thread still writes.
-            await asyncio.shield(self._write_record(digest, sealed))
+            await await_shielded(self._write_record(digest, sealed))
             digests.add(digest)
 
     async def _handle_owner_read(self, request: ReadFingerprintsRequest) -> FingerprintsReply:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from itertools import count
 from typing import NoReturn
 
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import await_shielded, run_concurrently
 from roundledger.protocol.added_data import AddedSpecs, get_chunk_indexes, select_local_ranges
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.api.added_data import StoreShardRequest
@@ -137,7 +137,7 @@ class AddedDataService:
                 return [i for i in absent if run_indexes and not self._is_removed(run_indexes[i])]
 
         # A cancelled request must not release the lock while its thread still writes.
-        return await asyncio.shield(write_shard())
+        return await await_shielded(write_shard())
 
     def _record_damage(self, spec: DatasetSpec, shard_index: int) -> None:
         # Two aggregators that lack the same chunk must not keep waking each other.
