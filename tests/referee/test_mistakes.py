@@ -8,7 +8,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.events import DisputeLeft, Enrolled, RequestFailed
+from roundledger.client.events import DisputeLeft
+from roundledger.client.execution.mismatch_reports import (
+    ANSWER_TIMEOUT_ROUNDS,
+    MIN_ANSWER_TIMEOUT_MS,
+)
 from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.faulty_program import corrupt_operation
@@ -227,7 +231,7 @@ def test_version_1_run_detects_another_release_of_a_plugin_by_a_final_contributi
 ):
     for module in ("client.duties.participant", "server.referee.conviction_guard"):
         monkeypatch.setattr(f"roundledger.{module}.is_built_in", lambda name: False)
-    cluster, events = create_audited_cluster(Policy, window_ms=0), []
+    cluster = create_audited_cluster(Policy, window_ms=0)
 
     def install_other_release(resources):
         resources.program = corrupt_operation(resources.program, 1, 0)
@@ -237,20 +241,15 @@ def test_version_1_run_detects_another_release_of_a_plugin_by_a_final_contributi
         if is_referee_wrong:
             install_other_release(cluster.nodes["referee-0"]._evaluator.resources)
             await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
-        context = cluster.start_participant(3).participant._context
-        install_other_release(context.resources)
-        monkeypatch.setattr(context, "emit_event", events.append)
-        await asyncio.sleep(8 * ROUND_MS / 1000)
+        install_other_release(cluster.start_participant(3).participant._context.resources)
+        # The volunteer first asks the referee, which does not answer while it has a mismatch.
+        timeout_ms = max(MIN_ANSWER_TIMEOUT_MS, ANSWER_TIMEOUT_ROUNDS * ROUND_MS)
+        await asyncio.sleep((is_referee_wrong * timeout_ms + 2 * ROUND_MS) / 1000)
 
-    if is_referee_wrong:
-        # The volunteer cannot tell this from final fakes, so it waits without signing.
+    with pytest.raises(ReferenceMismatchError, match="install the release of program"):
         run_cluster(cluster, upgrade_machines, is_auditor=False)
-        assert {type(event) for event in events} == {Enrolled, RequestFailed}
-    else:
-        with pytest.raises(ReferenceMismatchError, match="install the release of program"):
-            run_cluster(cluster, upgrade_machines, is_auditor=False)
-        assert 3 not in cluster.observer.state.participants
     assert not get_convictions(cluster.observer.state)
+    assert 3 not in cluster.observer.state.participants
 
 
 @pytest.mark.parametrize(("is_referee_wrong", "conviction_count"), [(True, 4), (False, 6)])
