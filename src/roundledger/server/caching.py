@@ -6,6 +6,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
+from roundledger.concurrency import await_shielded
 from roundledger.network.fair_share import FairShare
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NODE_ADDRESS, caller_address
@@ -66,10 +67,8 @@ class SingleFlight(Generic[KeyT, ValueT]):
                 raise UnavailableError(f"too many slow requests are in progress for {address}")
             self._tasks[key] = asyncio.create_task(compute_as_node())
             self._tasks[key].add_done_callback(lambda _: self._remove_task(key, address))
-        return await asyncio.shield(self._tasks[key])
+        return await await_shielded(self._tasks[key])
 
     def _remove_task(self, key: KeyT, address: str) -> None:
         self._share.release(address)
-        task = self._tasks.pop(key)
-        if not task.cancelled():
-            task.exception()  # Marks a failure as retrieved, in case every caller has left.
+        del self._tasks[key]
