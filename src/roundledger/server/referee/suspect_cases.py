@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterator
 
+from roundledger.concurrency import await_shielded
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.server.probed_disk import retry_snapshot_read
@@ -51,20 +52,20 @@ class SuspectCases:
         self._problems.clear_problem("cases_unreadable")
         self._is_loaded = True
         if self._cases:
-            await asyncio.shield(self._write_file())
+            await await_shielded(self._write_file())
 
     def __iter__(self) -> Iterator[Case]:
         return iter(self._cases)
 
     async def add_case(self, case: Case) -> None:
         self._cases[case] = None
-        await asyncio.shield(self._write_file())
+        await await_shielded(self._write_file())
 
     async def remove_case(self, case: Case) -> None:
         if case in self._cases:
             del self._cases[case]
             self._removals.notify()
-            await asyncio.shield(self._write_file())
+            await await_shielded(self._write_file())
 
     async def wait_for_removal(self, cases: Collection[Case]) -> None:
         await self._removals.wait_until(lambda: self._cases.keys().isdisjoint(cases), None)
