@@ -33,16 +33,16 @@ class UnitCosts:
     """Every measured coefficient. `python -m benchmarks.real_size` gives the totals."""
 
     # The cores that a replica, any other node and a copy of a stripe use without contributions.
-    replica_load: float = 0.133
-    follower_load: float = 0.047
-    stripe_load: float = 0.008
+    replica_load: float = 0.1
+    follower_load: float = 0.03
+    stripe_load: float = 0.007
     # CPU seconds per contribution, of each of the same three.
-    replica_contribution_seconds: float = 0.0047
-    follower_contribution_seconds: float = 0.0014
-    stripe_contribution_seconds: float = 0.002
+    replica_contribution_seconds: float = 0.0012
+    follower_contribution_seconds: float = 0.0003
+    stripe_contribution_seconds: float = 0.0009
     # CPU seconds of each copy: per gigabyte of updates, and per round and billion parameters.
-    update_gigabyte_seconds: float = 7.3
-    step_gigaparameter_seconds: float = 20
+    update_gigabyte_seconds: float = 6
+    step_gigaparameter_seconds: float = 14
     # CPU seconds per gigabyte that is sent to hosts or to a bucket. This one is an estimate.
     sent_gigabyte_seconds: float = 1
     node_bytes: float = 270e6
