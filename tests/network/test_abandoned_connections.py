@@ -1,6 +1,7 @@
-"""A connection attempt that times out while its process is paused."""
+"""Connections whose opening is cancelled, which uvloop does not tell their protocols."""
 
 import asyncio
+import socket
 import time
 from contextlib import closing
 
@@ -8,6 +9,7 @@ import pytest
 import uvloop
 
 from roundledger.network import peer_transport
+from roundledger.network.http_stream import HttpStream
 from roundledger.protocol.replies import UnavailableError
 from tests.network.support import ECHO, TIMEOUT_MS, Echo, connect_peer, start_peer
 
@@ -35,3 +37,25 @@ def test_connection_that_timed_out_after_its_handshake_sends_no_ping(monkeypatch
     monkeypatch.setattr(connection_type, "connection_made", pause_after_hello)
     uvloop.run(scenario())
     assert not [record for record in caplog.records if record.exc_info]
+
+
+def test_reply_on_a_connection_that_a_shutdown_has_closed_fails_like_a_reset():
+    class CancelledStream(HttpStream):
+        def connection_made(self, transport):
+            super().connection_made(transport)
+            self.opening.cancel()
+
+        def data_received(self, data):
+            return
+
+    async def scenario(connection):
+        stream, loop = CancelledStream(1024), asyncio.get_running_loop()
+        stream.opening = loop.create_task(loop.connect_accepted_socket(lambda: stream, connection))
+        await asyncio.wait([stream.opening])
+        with pytest.raises(ConnectionResetError):
+            await stream.write_buffers(b"reply")
+        assert stream.is_closing()
+
+    server_socket, client_socket = socket.socketpair()
+    with client_socket:
+        uvloop.run(scenario(server_socket))

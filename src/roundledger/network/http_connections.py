@@ -267,8 +267,7 @@ class ClientConnection(HttpStream):
             await self.send_body(body, head)
             return
         # One buffer is one TLS record.
-        self.verify_open()
-        self.transport.writelines([message := head + body])
+        self._start_write([message := head + body])
         self.limits.link.charge_bytes(len(message))
         if self._is_writing_paused:
             self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)

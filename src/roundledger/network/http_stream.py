@@ -96,8 +96,7 @@ class HttpStream(asyncio.BufferedProtocol, ABC):
 
     async def write_buffers(self, *buffers: Buffer) -> None:
         """Write `buffers`, and wait while the peer is behind."""
-        self.verify_open()
-        self.transport.writelines([buffer for buffer in buffers if buffer])
+        self._start_write([buffer for buffer in buffers if buffer])
         await self._wait_for_peer()
 
     def verify_open(self) -> None:
@@ -195,6 +194,14 @@ class HttpStream(asyncio.BufferedProtocol, ABC):
 
     def on_message_complete(self) -> None:
         self.is_complete = True
+
+    def _start_write(self, buffers: list[Buffer]) -> None:
+        self.verify_open()
+        try:
+            self.transport.writelines(buffers)
+        except RuntimeError as error:  # uvloop closes silently if a shutdown cancels the opening.
+            self.is_closed = True
+            raise ConnectionResetError(str(error)) from error
 
     def _check_input(self) -> None:
         if self.parse_error is not None:
