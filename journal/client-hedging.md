@@ -75,3 +75,9 @@ audit's interrupted snapshot before it applied the round's one delta.
   [the load test](load-test.md) for the changes.
 - A host whose replica falls silent mid-round learns of a rollback only at that round's deadline.
   Substitutes cover its slots meanwhile.
+
+## A first call on a new connection
+
+In `launch.toml`, 4,000 readers arrive at once, and their first replies took 1.5 to 2.4 s behind TLS handshakes. 3,450 of them asked a second replica, which nearly doubled the handshakes.
+A call without an earlier latency or a hedge delay of its own now waits 2.5 hedge delays once the node's machine has accepted its connection. A dead machine costs the same as before, and a paused process 1.5 delays more.
+Reporting the connection as progress would also have postponed the retry timeout. The gain in that scenario was not measured.
