@@ -43,7 +43,7 @@ Both took turns with their predecessors within one run of 600 hosts, 12 rounds e
 | Also: acceptances, draws and passes are 1 ms apart per five hosts in rounds that seal when complete | 158 | 451 |
 
 The first change does not show there. In two other comparisons it took the loop from 190 to 179 and from 214 to 201 ms, and the task of the own uploads from 44 to 27 ms, or from 63 to 29 with its waits for the lock.
-It costs each gateway 20 ms, and the memory of Numba. The second makes a round final about four of these short rounds later.
+It costs each gateway 20 ms, and the memory of Numba. The second makes a round final one to four of these short rounds later.
 The client now builds one chunk map per slot instead of four, and hashes no empty exclusions. The profile gave those 6% of a host, and the change was not timed by itself.
 
 ## Tried and dropped
@@ -73,7 +73,7 @@ The client now builds one chunk map per slot instead of four, and hashes no empt
 | The target, at Flower's 0.55 and 8.2 s on a quiet machine | 0.18 | 1.03 |
 | The prototype, with four shards per member | 0.15 | 1.20 |
 | The prototype, with one | 0.18 | 1.43 |
-| The product, on quiet machines | 0.28 to 0.29 | 2.15 to 2.22 |
+| The product, on quiet machines; with 6,000 hosts, a variant with other spacings | 0.29 | 2.22 |
 
 - **6,000 hosts.** The target is the roofline of this disk, and the prototype misses it too.
 - **600 hosts.** One interpreter per aggregator needs 0.16 s, plus its waits for the lock and 0.05 s from the last update to the opening. The prototype meets the target, with none of the product's checks of wrong values, limits or ledger.
