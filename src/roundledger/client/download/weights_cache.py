@@ -20,7 +20,7 @@ from roundledger.client.download.cached_stripe import BaseReservations, CachedSt
 from roundledger.client.download.downloads import Download
 from roundledger.client.download.lineage import DeltaStep, Lineage, Version
 from roundledger.client.download.transfers import Downloader
-from roundledger.concurrency import compute_by_size, run_concurrently
+from roundledger.concurrency import await_shielded, compute_by_size, run_concurrently
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
@@ -336,7 +336,7 @@ class WeightsCache:
             # A cancelled load must not lose the version that this pass changes.
             stripe.advance_task = task = asyncio.create_task(advance)
             task.add_done_callback(partial(_finish_advance, stripe))
-            unchecked, source = await asyncio.shield(task), step.result
+            unchecked, source = await await_shielded(task), step.result
             for key, payload in zip(keys, payloads, strict=True):
                 stripe.keep_delta(key, payload)
         if (values := stripe.get_values(source)) is None:

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from itertools import islice
 
+from roundledger.concurrency import await_shielded
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
@@ -390,7 +391,7 @@ class RoundStore:
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
         await self._wait_until_unlocked(round_number)
         while (file := self._files.get(round_number)) is None:
-            await asyncio.shield(self._start_opening(round_number))
+            await await_shielded(self._start_opening(round_number))
             await self._wait_until_unlocked(round_number)
         if error := await file.writer.submit_items(objects):
             raise error
