@@ -23,3 +23,8 @@ By itself this misses the target of 15. With the vectorized `top_k` kernels that
 The estimated floor before those is about 4.7: one hash, measured at 0.7, and 4 billion additions at an assumed nanosecond each. Each pass costs about
 1.9 for its copy and hash, so the rest is decoding and adding. Passes of 128 were about a quarter faster, but double the deltas in memory, which are
 25 MB per stripe at 60, and those that a restart loses, because only applied deltas reach the state directory.
+
+## Four passes
+
+The longest path of a large model has 245 deltas, which took five passes of 60. `python -m benchmarks.missed_deltas` also hashes each delta, on one stripe of 75 million parameters.
+In three alternating runs on a busy Xeon, passes of 60 took 16.5, 16.2 and 16.1 core-seconds for the whole model, and passes of 62 took 13.5, 15.2 and 15.4.

@@ -58,3 +58,9 @@ A simulated test counts the live arrays of each process during a replacement wit
 
 - Recomputing a delta that no member and no archive can supply, or a final snapshot without a peer's copy or a backup, holds an old state: two more arrays.
 - A step copies an array whose reader outlasts a twentieth of a round, and a state that a full disk can neither snapshot nor take for a peer.
+- The screens of a sampled round hold its sum and a copy of the second moments: half an array more.
+
+## At full size
+
+Eighteen rounds on 24 servers of one core and 4 GB, with a destroyed server and a rollback, lost no process. Most aggregators peaked at 2.8 to 2.9 GB, and the replacement at 3.07.
+One of its peers reached 3.45 GB while the destroyed member was absent. That fits the queue of relays to that member, which the budget had overlooked. Its limit is now 128 MiB instead of 512.

@@ -37,3 +37,31 @@ The disk, the bandwidth and the cost are calculated from the formats' sizes, and
 
 Rounding the stripes up to a multiple of the machines would have given 1.2 billion parameters on five machines 20 stripes instead of 16: a quarter more of the cost per stripe, against an imbalance of 4%.
 `init` therefore adds stripes only while the fullest machine would hold over 1.25 times the mean.
+
+## Against the present servers
+
+After the work on the replicas and the aggregators, those costs overstated the CPU time by 33% at full size, and by up to 70% in slices. The coefficients were fitted again, to all rows below, so none of them is an
+independent test. The slices ran once each on four cores of a busy Xeon, except the median of three runs with 600 hosts and 75 million parameters, on 32 EPYC cores.
+
+| Hosts | Parameters | Stripes | Round, s | Core-seconds per round | Model over measured CPU | Memory, GB | Model over measured memory |
+|---|---|---|---|---|---|---|---|
+| 30 | 143,360 | 1 | 20 | 9.5 | 0.95 | 1.7 | 1.13 |
+| 600 | 143,360 | 1 | 20 | 13.8 | 0.97 | 1.8 | 1.07 |
+| 600 | 1,146,880 | 8 | 27.6, overloaded | 33.9 | 0.95 | 2.2 | 1.11 |
+| 600 | 20 million | 1 | 24 | 18.9 | 1.04 | 2.7 | 0.99 |
+| 600 | 75 million | 1 | 27 | 32.7 | 1.03 | 5.1 | 0.96 |
+| 30 | 200 million | 3 | 25.7 | 19.6 | 1.18 | 9.4 | 1.05 |
+| 2,000, with an archive and a mirror | 75 million | 1 | 90 | 95.8 | 1.06 | 7.0 at the peak | 1.03, with the aggregators' stated peaks |
+| 600, the same on 24 servers | 1.2 billion | 16 | 90 | 472 | 0.94 | 63.5 | 0.88 |
+
+| At full size, per round | `plan` | Measured |
+|---|---|---|
+| Received by the servers | 35.3 GB | 36.1 GB |
+| Sent by them, with the measured size of a sum | 24.3 GB | 25.5 GB |
+| Sent by the mirror | 11.8 GB | 12.0 GB |
+| Disks, for five rounds that are not final | 530 GB, with the free space that a round needs to open | 340 GB in use |
+
+For other update codecs than that of large models, `plan` assumes that a sum does not compress. The benchmark's `top_k` sums had 0.56 GB instead of those 4.8, which is also in the 530 GB.
+
+**6,000 hosts.** One copy of a stripe took 9.3 core-seconds per round with 600 hosts, in rounds of 30 s, and 21.3 with 2,000. A line through both gives 56 for 6,000, or 2,670 for 48 copies. Five replicas add at most 150.
+The fitted model gives 2,660 in all. The slice of 2,000 hosts had no violation, and a goodput of 0.93, with its hosts and servers on the same four cores. Three more, with rounds of 27 s on 32 cores, did not end within their 138 s.

@@ -29,3 +29,9 @@ has latency samples, it now also waits for eight chunks at the observed pace. Th
 
 A payload under 256 KiB leaves in one write and shows no pace, so a first upload that takes more than a
 quarter of the remaining round can still be sent twice.
+
+## Deltas in progress
+
+The late joiner above could still stay behind for good. After its snapshot it downloaded the missing deltas in parallel, so none arrived for two rounds. The path had then become
+longer than a snapshot, and the client dropped the deltas for a new one. Deltas that are held or begun no longer count towards a path's length. Downloading them in order would not
+have sufficed, because a pass applies none until it has all of them.
