@@ -55,6 +55,7 @@ class Replicator:
         self._backlog = backlog
         # The undecided ones, by `id`.
         self._writes: dict[int, PendingUpdate] = {}
+        self._unanswered_queries: set[asyncio.Event] = set()
         self.admission = backlog.admission
         self.relay = Relay(store.stripe, store.ledger, peers, self._store_own_updates)
 
@@ -128,6 +129,8 @@ class Replicator:
         """Call this once the relay has stopped, so that no upload waits for it."""
         for pending in list(self._writes.values()):
             self._finish_write(pending, is_durable=False)
+        while self._unanswered_queries:
+            self._unanswered_queries.pop().set()
 
     async def run_adoption(self) -> NoReturn:
         """Complete the writes whose receiver may have died between acknowledging and reporting."""
@@ -219,9 +222,10 @@ class Replicator:
         )
 
     def _start_query(self, pending: PendingUpdate) -> asyncio.Event:
-        is_answered = asyncio.Event()
+        self._unanswered_queries.add(is_answered := asyncio.Event())
 
         def finish_query(is_durable: bool) -> None:
+            self._unanswered_queries.discard(is_answered)
             is_answered.set()
             if is_durable:
                 self._confirm_update(pending)
