@@ -19,10 +19,16 @@ async def is_descendant_of(connection: Connection, run_id: Digest) -> bool:
         return True
     if connection.run.manifest.parent is None or connection.run.run_id == run_id:
         return False
-    for closing in (await connection.session.call_replica(GET_CLOSINGS, Read())).closings:
+    reply = await connection.session.call_replica(GET_CLOSINGS, Read())
+    closings = {
+        compute_run_id(item.body.certificate.manifest.body): item for item in reply.closings
+    }
+    manifest = connection.run.manifest
+    # Only the closings on this run's chain of parents count. Its owner may have signed others.
+    while manifest.parent and (closing := closings.get(manifest.parent.run_id)):
+        verify_closing(closing, manifest.parent.run_id, connection.run.manifest.owner_key)
         certificate = closing.body.certificate
         manifest = certificate.manifest.body
-        verify_closing(closing, compute_run_id(manifest), connection.run.manifest.owner_key)
         links = *certificate.finalization.ancestors, manifest.parent
         if any(link and link.run_id == run_id for link in links):
             return True
