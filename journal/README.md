@@ -49,7 +49,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [When a pass stands](standing-passes.md)
 - [Auditing a convicted key's final work](final-audits.md)
 - [A crowd that left stopped the run](departing-crowds.md)
-- [Where audits and disputes fall short of the brief](limits-of-audits.md)
+- [Where audits and disputes fall short of the requirements](limits-of-audits.md)
 - [Probation: a false header costs the work, not the volunteer](probation.md)
 - [What a pardon covers](pardons.md)
 - [Hints, and leaving a stale slot](hints.md)

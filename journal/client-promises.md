@@ -1,6 +1,6 @@
 # Four sentences about clients, and a lead about the download limit
 
-**Found** by a comparison of the documents with each other and with the brief, by a model that had not
+**Found** by a comparison of the documents with each other and with the requirements, by a model that had not
 written the code.
 
 | Finding | Outcome |

@@ -1,6 +1,6 @@
-# Where audits and disputes fall short of the brief
+# Where audits and disputes fall short of the requirements
 
-These come from a comparison of the documents with the brief, by a model that had not written the code.
+These come from a comparison of the documents with the requirements, by a model that had not written the code.
 `tests/referee/test_known_issues.py` has an expected failure for the first row.
 
 ## Open
@@ -15,7 +15,7 @@ These come from a comparison of the documents with the brief, by a model that ha
 
 | Behaviour | Reason |
 |---|---|
-| A rollback recomputes only tainted rounds | See [selective re-derivation](selective-rederivation.md). `rederivation = "full"` gives the brief's rule |
+| A rollback recomputes only tainted rounds | See [selective re-derivation](selective-rederivation.md). `rederivation = "full"` gives the required rule |
 | The referee's re-execution can decide before the game | A party can stall or quit a game, so only the re-execution bounds a dispute |
 | A varying slot convicts nobody, and `pardon` readmits a key | P7 |
 | A `stored` upload can miss its round, and a varying slot leaves the roster | `stored` is no acceptance, and a slot without a single result cannot be replayed |

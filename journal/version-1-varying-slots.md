@@ -1,6 +1,6 @@
 # A varying slot stopped a version 1 run for good
 
-**Found by** a comparison of the documents with the brief, by a model that had not written the code. It was a documented limit.
+**Found by** a comparison of the documents with the requirements, by a model that had not written the code. It was a documented limit.
 
 **Symptom.** A plug-in's result varied on one slot. The referee rightly convicted nobody, so the dispute stayed open, and no later round became final.
 

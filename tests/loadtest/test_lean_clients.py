@@ -71,9 +71,10 @@ def start_lean_participants(cluster):
     return tasks
 
 
-def test_lean_clients_lose_no_round_to_a_failed_machine_or_a_rollback():
-    # The window outlasts the failover, so round 1 is not final before the second header arrives.
-    cluster = create_audited_cluster(rederivation=Rederivation.FULL, window_ms=4 * ROUND_MS)
+# With the longer window, no round can become final during the failover.
+@pytest.mark.parametrize("window_ms", [ROUND_MS, 4 * ROUND_MS])
+def test_lean_clients_lose_no_round_to_a_failed_machine_or_a_rollback(window_ms):
+    cluster = create_audited_cluster(rederivation=Rederivation.FULL, window_ms=window_ms)
 
     async def run_scenario():
         cluster.start_nodes()
