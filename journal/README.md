@@ -24,6 +24,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [The cost of a poll and a pass](cost-of-a-request.md)
 - [The fixed cost of a replica](fixed-cost-of-a-replica.md)
 - [Gateways for aggregators](aggregator-gateways.md)
+- [The timeline of a round](timeline-of-a-round.md)
+- [Where replicas spend their time with a large fleet](large-fleet-profile.md)
 
 ### The ledger
 
@@ -70,6 +72,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Verdicts of ancestors and successors](verdicts-of-related-runs.md)
 - [Idle capacity against collusion](required-repeats.md)
 - [Loading the initial weights before round 1 (failed attempt)](early-initial-weights.md)
+- [Spares against duplicates](spares-against-duplicates.md)
+- [A volunteer asks the referee about a mismatch](volunteers-ask-the-referee.md)
 
 ### Replicas
 
@@ -84,6 +88,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Waking 10,000 long polls](duty-polling.md)
 - [The read path](read-path.md)
 - [Knowing whether a node can do its job](node-health.md)
+- [Replacing a dead leader sooner](faster-failover.md)
+- [The removed nodes of a related run](removed-nodes-of-related-runs.md)
 
 ### Aggregators and storage
 
@@ -109,6 +115,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A short disk deleted a round's only independent copy](second-bucket.md)
 - [The archive assumed a nearby bucket](cloud-bucket.md)
 - [Deltas and weights come from a public bucket](mirror.md)
+- [A budget for an aggregator's memory](memory-budget.md)
+- [Who a rollback waits for](rollback-priorities.md)
 
 ### Network and clients
 
@@ -142,6 +150,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A Llama contribution on several cores](llama-on-cpus.md)
 - [A Llama step for small GPUs](low-memory-step.md)
 - [Signed digests for the self-test](signed-self-test.md)
+- [Moments in float32](narrow-moments.md)
 
 ### Owners and downstream users
 
@@ -159,6 +168,8 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Parallel replay](parallel-replay.md)
 - [The index of an export](export-index.md)
 - [Sign-up links, names and what a successor inherits](sign-up.md)
+- [What an added dataset left out](unordered-datasets.md)
+- [A witness on a copy of its directory](copied-witness-directory.md)
 
 ### Tests and reviews
 
