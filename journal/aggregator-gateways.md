@@ -35,7 +35,7 @@ batch would let a delayed key hold up the others. Addresses take turns in a batc
 ## Results
 
 On 32 cores, against the code before these changes and those to [requests](cost-of-a-request.md). *Quiet* machines waited for their host for 1% of their time or less, and the
-*contended* one for 3 to 29%. Only its runs alternated. Flower's are in the same sessions as the others of their column.
+*contended* one for 3 to 29%. Only its runs alternated. Flower's are in the same batches of runs as the others of their column.
 
 | | Before, quiet | After, quiet | Before, contended | After, contended |
 |---|---|---|---|---|

@@ -51,7 +51,7 @@ The secret time let the fastest colluders take more of each other's spares (V = 
 
 ## Result
 
-The slower colluders finalized 0.37 fakes per attack over 120 new seeds, so the target is **missed**.
+The slower colluders finalized 0.32 fakes per attack over 200 new seeds (0.37 after the first 120), and the fastest 0.205, so the target is **missed**.
 
 **Wrong guess.** From V we expected 0.23 fakes for the slower colluders. They submit last, when fewer spares finish (0.17 of such contributions have one execution, against 0.14), they track the unused positions, and the fleet loses their capacity as they are convicted.
 

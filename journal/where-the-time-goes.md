@@ -211,3 +211,28 @@ The first guess was that the replacement's own slow writes had held the seal, bu
 
 Since then, a retry adopts its update, bulk work pauses for overloaded uploads and for a rollback, a replacement copies a final snapshot in advance, and the optimizer's kernel is faster.
 Do these recover the 5 s that the target needs? The losses came from single saturated cores beside a replica, which a slice on one machine does not reproduce. The machines and faults stay the same.
+
+Commit 7bd4c0d3. The leader's machine was destroyed in round 6, one round later than before, so its replacement had 90 s less to catch up before the conviction.
+
+**Yes: goodput was 0.985.** No node was killed, 8,377 contributions were final and audited, all 16 stripes were right, and all fourteen rounds replayed from their sums.
+No seal was late while a group had two members. The rollback cost 11.5 s again, and the last commit 4.4 s. This is one run, and the changes were not timed separately.
+
+These machines were slower: other tenants took 205 core-seconds per round instead of 83. That probably explains why every time got worse although the kernel is faster, but no run separates the two.
+
+| Phase ends, seconds after the previous seal | Half | 90% | Last | Before (half; last) | Limit (half; last) |
+|---|---|---|---|---|---|
+| An aggregator has its results | 2.0 | 2.9 | 3.6 | 1.4; 2.0 | 0.64 |
+| Commit | | | 3.6 | 2.0 | 0.65 |
+| A host has verified weights | 4.7 | 5.5 | 5.9 | 3.7; 6.7 | 2.2; 2.8 |
+| Its update is accepted | 57.3 | 76.1 | 89.3 | 50.8; 88.9 | 42.0; 89.9 |
+| The update has its first pass | 88 | 118 | 207 | 78; 122 | 74; about 110 |
+
+| Per round, all servers | Before | Now | Target | Limit |
+|---|---|---|---|---|
+| CPU of the nodes, core-seconds | 472 | 544: aggregators 487, replicas 56 | 400: **missed** | 73 |
+| The machines' user time; kernel and tunnel; idle | 479; 407; 1,431 | 556; 421; 1,190 | | |
+| Peak memory of an aggregator, GB | 2.8 to 3.45 | 2.8 to 3.3, the highest on the replacement; `plan` states 3.24 | | 1.8 |
+| Summing four rounds again | 51 s | 47 s | 12: **missed** | 6 |
+
+**Wrong guess.** The priorities were expected to cut the rollback to about 30 s. It needs 9 s of CPU time per aggregator, and one group again depended on two members that share their single cores
+with replicas. Whether the replacement was still copying its snapshot was not traced.

@@ -37,6 +37,8 @@ def list_package_files(directory):
 
 @pytest.mark.parametrize("create_source", [build_wheel, create_git_url])
 @pytest.mark.long
+# On busy cores, the installation alone has taken seven minutes.
+@pytest.mark.timeout(1800)
 def test_installed_demo_runs_with_a_cold_kernel_cache(create_source, tmp_path, pytestconfig):
     checkout, prefix = pytestconfig.rootpath, tmp_path / "virtual environment"
     expected_files = list_package_files(checkout / "src" / "roundledger")

@@ -182,7 +182,7 @@ class LogReader:
         else:
             entries = await self._fetch_copy(log.get_position(first_index))
         if not entries:
-            logger.error("log entry %d is damaged and no reachable replica has it", first_index)
+            logger.error("no reachable replica has an intact copy of log entry %d", first_index)
         return await self._store_copy(entries)
 
     async def _read_own_copy(
