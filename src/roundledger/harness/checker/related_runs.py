@@ -50,9 +50,12 @@ class RelatedRunRules:
             for verdict in self._pending.pop(holder) if index in timeline.members else ():
                 if verdict.invite_key != timeline.invite_keys[index]:
                     continue
+                is_exhausted = index in probations.offered_indexes or any(
+                    passer_index == index for passer_index, _ in timeline.disproved_passes
+                )
                 if not verdict.is_on_probation:
                     banned.add(index)
-                elif index in probations.offered_indexes and (
+                elif is_exhausted and (
                     verdict.is_pardoned or index in probations.inherited_indexes
                 ):
                     continue
