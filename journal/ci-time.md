@@ -60,3 +60,6 @@ tests 9,250 and the seeds about 6,500. Processes that the tests start had 10,800
 | Loading cached kernels without Numba's `refresh` | 0.24 s of a server's 1.37. It would make every node depend on which symbols a private function of Numba registers |
 
 The remaining work is about 21,500 core-seconds, or 670 s on 32 cores after an installation of about 70 s.
+
+**Measured.** The whole script took 971 s in a fresh clone, beside other jobs on about five cores: 83 s for the installation, 595 s for the integration tests and 780 s for `make test`.
+The seeds get only idle cycles, so they ended last. The target of 720 s is **missed**, and the overlap gained nothing measurable against the earlier 963 s.
