@@ -151,7 +151,10 @@ async def write_interrupted_run(root):
         await test_run.start_hosts(1, behaviors)
         async with join_run(invitation, root / "volunteer") as volunteer, TaskScope() as scope:
             scope.create_task(volunteer.run())
-            await test_run.wait_for_state(lambda state: state.final_round >= 2)
+            # The forger returns on probation, and is banned when it fails its trial.
+            await test_run.wait_for_state(
+                lambda state: FORGER in state.audits.pardons and FORGER in state.convictions
+            )
             cluster.kill_nodes("referee-0")
             state = await test_run.wait_for_state(
                 lambda state: (

@@ -12,7 +12,7 @@ from tests.compatibility.generate_version2_ledgers import encode_effects
 from tests.compatibility.test_released_transition import LEDGERS_PATH, Ledgers
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 def test_random_ledgers_have_their_recorded_effects(release):
     data = LEDGERS_PATH.with_name(f"{release}-ledgers.xz").read_bytes()
     ledgers = decode(lzma.decompress(data), Ledgers)

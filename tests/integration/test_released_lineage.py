@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from contextlib import contextmanager
 
 import pytest
 
@@ -14,10 +15,10 @@ from tests.support.runs import TEST_TEXT
 from tests.support.seaweedfs import create_s3_client, start_seaweedfs
 
 
-@pytest.fixture(params=sorted(LINEAGES_DIRECTORY.iterdir()), ids=lambda path: path.name)
-def root(request, tmp_path, monkeypatch):
-    """The unpacked files, whose nodes use a bucket with the release's objects."""
-    shutil.unpack_archive(request.param, root := tmp_path / "release")
+@contextmanager
+def unpack_release(archive_path, tmp_path, monkeypatch):
+    """Yield the unpacked files, whose nodes use a bucket with the release's objects."""
+    shutil.unpack_archive(archive_path, root := tmp_path / "release")
     monkeypatch.setenv("XDG_STATE_HOME", str(root / "state"))
     (tmp_path / "seaweedfs").mkdir()
     with start_seaweedfs(tmp_path / "seaweedfs") as archive:
@@ -28,6 +29,12 @@ def root(request, tmp_path, monkeypatch):
         for path in root.glob("**/*.toml"):
             setting = f'endpoint_url = "{archive.endpoint_url}"'
             path.write_text(re.sub(r"(?m)^endpoint_url = .*", setting, path.read_text()))
+        yield root
+
+
+@pytest.fixture(params=sorted(LINEAGES_DIRECTORY.iterdir()), ids=lambda path: path.name)
+def root(request, tmp_path, monkeypatch):
+    with unpack_release(request.param, tmp_path, monkeypatch) as root:
         yield root
 
 
