@@ -6,8 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol.api.related_runs import GET_CLOSINGS
+from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.closing_files import write_closing_file
 from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
@@ -116,6 +118,63 @@ def test_verify_takes_advisories_and_forks_from_the_statement(finished_run, clos
     ]:
         write_closing_file(closing_path, closing)
         assert run_command("verify", model, *options).returncode == exit_status
+
+
+def replace_closing_keys(finished_run, closing, replica_indexes):
+    """Return the statement that the owner signs after replacing those replicas' keys."""
+    keyed_run, certificate = finished_run.cluster.keyed_run, closing.body.certificate
+    run_id, keys, orders = keyed_run.run.run_id, list(keyed_run.replica_keys), []
+    for number, index in enumerate(replica_indexes, 1):
+        keys[index] = derive_key("new replica", index)
+        order = Order(number, ReplaceReplicaKey(index, keys[index].public_key))
+        orders.append(keyed_run.owner_key.sign(run_id, order))
+    finalization = replace(certificate.finalization, orders=tuple(orders))
+    cosignatures = tuple(
+        Cosignature(index, key.sign(run_id, finalization).signature)
+        for index, key in enumerate(keys)
+    )
+    certificate = replace(certificate, finalization=finalization, cosignatures=cosignatures)
+    return keyed_run.owner_key.sign(run_id, replace(closing.body, certificate=certificate))
+
+
+@pytest.mark.parametrize("replica_indexes", [(0,), (0, 1, 2)])
+def test_fetch_refuses_servers_that_lack_a_replacement_of_the_statement(
+    finished_run, close_run, tmp_path, replica_indexes
+):
+    closing = replace_closing_keys(finished_run, close_run(), replica_indexes)
+    with pytest.raises(UnavailableError, match="replaced"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, select_with(closing, round_number=2))
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("round_number", "replica_indexes", "exit_status"),
+    [(2, (0,), 0), (2, (0, 1, 2), 5), (ROUND_COUNT, (0, 1, 2), 3)],
+)
+def test_verify_accepts_no_round_that_only_replaced_keys_certify(
+    finished_run, close_run, tmp_path, round_number, replica_indexes, exit_status
+):
+    model, closing_path = tmp_path / "model", tmp_path / "closing.bin"
+    selection = Selection(round_number, allow_advisory=True)
+    finished_run.query_cluster(fetch_checkpoint, model, selection)
+    closing = replace_closing_keys(finished_run, close_run(), replica_indexes)
+    write_closing_file(closing_path, closing)
+    options = "--owner-key", finished_run.owner_key.hex(), "--closing", closing_path
+    result = run_command("verify", model, *options)
+    assert (result.returncode, "replaced" in result.stderr) == (exit_status, exit_status == 5)
+
+
+def test_second_statement_removes_no_withdrawal_of_the_first(finished_run, close_run, tmp_path):
+    model, closing_path = tmp_path / "model", tmp_path / "closing.bin"
+    first = close_run(withdrawals=(Withdraw(2, 2, "reason", None, None),))
+    sources = AncestorSources(closings=[close_run(), first])
+    with pytest.raises(CheckpointRefusedError, match="Withdrawn"):
+        finished_run.query_cluster(fetch_checkpoint, model, Selection(2, ancestors=sources))
+    selection = select_with(first, round_number=2, allow_advisory=True)
+    finished_run.query_cluster(fetch_checkpoint, model, selection)
+    write_closing_file(closing_path, close_run())
+    options = "--owner-key", finished_run.owner_key.hex(), "--closing", closing_path
+    assert run_command("verify", model, *options).returncode == 3
 
 
 def test_statement_of_an_ancestor_replaces_its_servers(

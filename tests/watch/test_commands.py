@@ -177,6 +177,32 @@ def test_witness_refuses_an_older_copy_of_its_directory(witnessed, tmp_path):
         run_json(*arguments, "--state-directory", moved, *options)
 
 
+def test_plain_watcher_does_not_renew_the_stamp_of_a_copy(witnessed, tmp_path):
+    directory, copy = WitnessProcess(tmp_path / "witness").directory, tmp_path / "copy"
+    arguments = "watch", *witnessed.options, "--once", "--samples", 0, "--state-directory"
+    assert run_json(*arguments, directory, "--witness")["cosignatures"]
+    shutil.copytree(directory, copy)
+    report = run_json(*arguments, copy)
+    assert "is a copy" in run_failing(*arguments, copy, "--witness")
+    assert not report["cosignatures"]
+
+
+def test_finding_survives_a_restart_and_invalidates_older_copies(witnessed, tmp_path):
+    directory = WitnessProcess(tmp_path / "witness").directory
+    arguments = "watch", *witnessed.options, "--once", "--round", 0, "--samples", 0, "--witness"
+    arguments += "--state-directory", directory, "--depth", "deltas"
+    old_stamp = (directory / "stamps/witness").read_bytes()
+    with patch("roundledger.verify.watch.tensor_check.hash_weights", return_value=bytes(32)):
+        first = run_command(*arguments)
+    # As after the servers have pruned what shows the error.
+    for result in first, run_command(*arguments):
+        assert result.returncode == 1 and "that round 1 committed" in result.stderr
+    assert not list(directory.glob("*/cosignatures.bin"))
+    next(directory.glob("finding-*.bin")).unlink()
+    (directory / "stamps/witness").write_bytes(old_stamp)
+    assert "is a copy" in run_failing(*arguments)
+
+
 def test_wrong_key_ends_the_command_only_before_the_run_has_answered(witnessed, tmp_path):
     url, _, key = witnessed.options
     options = "--state-directory", tmp_path, "--samples", 0

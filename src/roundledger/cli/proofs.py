@@ -53,6 +53,7 @@ def check_file(
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
     fork of its ledger, and 5 if no majority of replicas answered --url, or of witnesses cosigned.
     """
+    from roundledger.verify.evidence.closings import check_closing_keys
     from roundledger.verify.evidence.findings import (
         CHECK_DESCRIPTIONS,
         FalseAccusationError,
@@ -68,6 +69,11 @@ def check_file(
         if not (findings.certificate or findings.unattributed):
             raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
         findings, failure = _ask_replicas(findings, url)
+    if findings.certificate:
+        try:
+            check_closing_keys(findings.certificate, is_stored="ledger" not in findings.checks_run)
+        except RoundledgerError as error:
+            failure = failure or error
     if (
         findings.certificate
         and (url is not None or ancestor_urls or closing_paths)

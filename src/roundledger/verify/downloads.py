@@ -190,7 +190,7 @@ async def refresh_certificate(session: Session, known: VerifiedCertificate) -> V
     notice = await check_certified_ledger(session, known)
     current = await fetch_current_certificate(session, known.run, known.finalization.round_number)
     check_current_certificate(known.finalization, current.finalization)
-    return replace(verify_handover(current, notice.handover), closing=known.closing)
+    return replace(verify_handover(current, notice.handover), closings=known.closings)
 
 
 async def fetch_inclusion_evidence(

@@ -146,8 +146,8 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
 def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
     ancestors = tuple(item.certificate for item in loaded.ancestry.certificates)
     handover = loaded.certificate.handover_order if loaded.certificate else None
-    closing = loaded.certificate.closing if loaded.certificate else None
-    closings = (*filter(None, [closing]), *loaded.ancestry.closings)
+    own_closings = loaded.certificate.closings if loaded.certificate else ()
+    closings = (*own_closings, *loaded.ancestry.closings)
     provenance = _Provenance(
         ancestors=ancestors, closings=closings, handover=handover, source=_build_source(loaded)
     )

@@ -45,6 +45,7 @@ from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry, fetc
 from roundledger.verify.evidence.certificates import VerifiedCertificate
 from roundledger.verify.evidence.closings import (
     add_closing,
+    check_closing_keys,
     fetch_closings,
     find_closing,
     get_last_certificate,
@@ -257,13 +258,17 @@ async def _fetch_certificate(
     session: Session, run: Run, round_number: int | None, selection: Selection
 ) -> VerifiedCertificate:
     """A closing statement replaces the majority that would confirm it as current."""
-    if not (closing := find_closing(selection.ancestors.closings, run.run_id)):
+    closings = selection.ancestors.closings
+    if not (closing := find_closing(closings, run.run_id)):
         certificate = await fetch_newest_certificate(session, run, round_number)
         closings = await fetch_closings(session) if certificate.attestation else ()
-        return add_closing(certificate, closings)
-    if round_number in (None, closing.body.final_round):
-        return get_last_certificate(closing)
-    return add_closing(await fetch_verified_certificate(session, run, round_number), [closing])
+    elif round_number in (None, closing.body.final_round):
+        certificate = get_last_certificate(closing)
+    else:
+        certificate = await fetch_verified_certificate(session, run, round_number)
+    certificate = add_closing(certificate, closings)
+    check_closing_keys(certificate, is_stored=False)
+    return certificate
 
 
 async def _find_successor(

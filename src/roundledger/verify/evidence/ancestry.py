@@ -22,7 +22,11 @@ from roundledger.verify.evidence.certificates import (
     check_current_certificate,
     verify_certificate,
 )
-from roundledger.verify.evidence.closings import SignedClosing, find_closing, list_closed_statuses
+from roundledger.verify.evidence.closings import (
+    SignedClosing,
+    list_closed_statuses,
+    select_closings,
+)
 
 
 @dataclass(frozen=True)
@@ -109,11 +113,12 @@ class Ancestry:
         return result
 
     def add_closing(self, link: ParentLink, closings: Sequence[SignedClosing]) -> "Ancestry":
-        closing = find_closing(closings, link.run_id)
-        if closing is None or closing in self.closings:
-            return self
-        result = replace(self, closings=(*self.closings, closing))
-        return result.add_logged(list_closed_statuses(closing, link))
+        result = self
+        for closing in select_closings(closings, link.run_id):
+            if closing not in result.closings:
+                result = replace(result, closings=(*result.closings, closing))
+                result = result.add_logged(list_closed_statuses(closing, link))
+        return result
 
     def get_finalizations(self) -> dict[Digest, Finalization]:
         """Return them by run id."""

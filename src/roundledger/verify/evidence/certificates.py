@@ -1,7 +1,7 @@
 """Verification of certificates and inclusion proofs from the owner's public key alone."""
 
 from dataclasses import dataclass, field, replace
-from itertools import zip_longest
+from itertools import chain, zip_longest
 from typing import cast
 
 from msgspec import structs
@@ -42,14 +42,19 @@ class VerifiedCertificate:
     may_be_superseded: bool = field(default=False, compare=False)
     # The owner's verified `HandOver` order, if the run is known to have ended with one.
     handover_order: Signed[Order] | None = field(default=None, compare=False)
-    # The owner's verified statement that the run has no further round or verdict.
-    closing: Signed[ClosingStatement] | None = field(default=None, compare=False)
+    # The owner's verified statements that the run has no further round. Each restore signs one.
+    closings: tuple[Signed[ClosingStatement], ...] = field(default=(), compare=False)
     # What a successor has logged of the run. After a restore it can exceed the closing statement.
     logged_status: AncestorStatus | None = field(default=None, compare=False)
 
     @property
     def finalization(self) -> Finalization:
         return self.certificate.finalization
+
+    @property
+    def closing(self) -> Signed[ClosingStatement] | None:
+        """The one of `closings` that was added last."""
+        return self.closings[-1] if self.closings else None
 
     @property
     def successor_urls(self) -> tuple[str, ...]:
@@ -65,31 +70,29 @@ class VerifiedCertificate:
     def list_advisories(self) -> list[Advisory]:
         """Include those of the closing statement and a successor, as `list_withdrawals` does."""
         number = self.finalization.round_number
-        later = self.closing.body.list_advisories(number) if self.closing else ()
+        later = chain.from_iterable(item.body.list_advisories(number) for item in self.closings)
         logged = self.logged_status.advisories if self.logged_status else ()
         relevant = (item for item in logged if item.slot.round_number <= number)
         return list(dict.fromkeys((*self.finalization.advisories, *later, *relevant)))
 
     def list_withdrawals(self) -> list[Withdraw]:
         number = self.finalization.round_number
-        later = self.closing.body.list_withdrawals(number) if self.closing else ()
+        later = chain.from_iterable(item.body.list_withdrawals(number) for item in self.closings)
         logged = self.logged_status.withdrawals if self.logged_status else ()
         relevant = (item for item in logged if item.includes_round(number))
         return list(dict.fromkeys((*self.finalization.withdrawals, *later, *relevant)))
 
     def list_logged_ancestors(self) -> tuple[AncestorStatus, ...]:
         """Include what the ledger had logged by its closing."""
-        later = self.closing.body.certificate.finalization.ancestors if self.closing else ()
-        return (*self.finalization.ancestors, *later)
+        later = (item.body.certificate.finalization.ancestors for item in self.closings)
+        return tuple(chain(self.finalization.ancestors, *later))
 
     @property
     def has_voided_passes(self) -> bool:
         """Whether the closing statement contradicts a count of 0 unaudited contributions."""
         finalization = self.finalization
-        return bool(
-            self.closing
-            and not finalization.unaudited_count
-            and finalization.round_number > self.closing.body.fully_verified_round
+        return not finalization.unaudited_count and any(
+            finalization.round_number > item.body.fully_verified_round for item in self.closings
         )
 
     def build_status(self) -> AncestorStatus:

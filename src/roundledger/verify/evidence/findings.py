@@ -173,8 +173,7 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     else:
         findings = replace(findings, checks_not_run=("companion_files", *findings.checks_not_run))
     findings = replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
-    closing = loaded.get_certificate().closing
-    return findings.add_closings([closing] if closing else [])
+    return findings.add_closings(loaded.get_certificate().closings)
 
 
 def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Findings:

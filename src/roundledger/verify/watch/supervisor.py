@@ -19,12 +19,13 @@ from roundledger.network.tls import ServerTrust
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord, Record
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
+from roundledger.protocol.manifest import ParentLink
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KEY_SEED_BYTES, KeySeed, PublicKey, verify_signature
 from roundledger.protocol.witnessing import WitnessKey
-from roundledger.storage.disk import FileDisk
+from roundledger.storage.disk import FileDisk, StorageError
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.stamps import Stamp
@@ -36,6 +37,12 @@ from roundledger.verify.evidence.proof_files import write_proof_file
 from roundledger.verify.watch.feed import ProvedForkError
 from roundledger.verify.watch.following import follow_ledger
 from roundledger.verify.watch.sampler import Sampler
+from roundledger.verify.watch.stored_findings import (
+    StoredFinding,
+    get_finding_path,
+    read_finding,
+    write_finding,
+)
 from roundledger.verify.watch.tensor_check import WrongResultError
 from roundledger.verify.watch.watcher import STAMP_NAME, Watcher, WatchSettings
 
@@ -119,7 +126,7 @@ class Supervisor:
         self.counts = Counter(dict.fromkeys(COUNTER_NAMES, 0))
         self.disk = FileDisk(directory)
         self.watcher: Watcher | None = None
-        self.finding: RoundledgerError | None = None
+        self.finding: StoredFinding | None = None
         self._is_current = False
         self._reported_round = 0
         # That of the ledger's latest order about servers, when the connection was made.
@@ -133,6 +140,8 @@ class Supervisor:
             self._location = read_record_file(path, "watched-run", _Location)
         if self._location.owner_key != owner_key:
             raise ConfigurationError(f"{directory} watches the run of another owner key")
+        if run_ids := self._location.run_ids:
+            self._record_finding(read_finding(get_finding_path(directory, run_ids[-1])))
 
     def collect_metrics(self) -> dict[str, float]:
         values: dict[str, float] = {f"{name}_total": count for name, count in self.counts.items()}
@@ -169,6 +178,8 @@ class Supervisor:
                 self._is_current, failure = False, error
             if await self._find_successor(self._list_urls()) or await self._find_new_replicas():
                 continue
+            if self.finding and not self._settings.outlives_findings:
+                raise self.finding.build_error()
             if self._settings.is_once:
                 raise failure
             self.counts["failed_attempts"] += not self.finding
@@ -228,22 +239,44 @@ class Supervisor:
             order = verify_signature(watcher.run.run_id, notice.handover, owner_key)
             if await self._find_successor(urls := cast(HandOver, order.action).replica_urls):
                 return False
-            raise UnavailableError(f"the run's successor at {urls[0]} does not answer yet")
-        raise UnavailableError("only a successor of this run will be watched")
+            if not self.finding:
+                raise UnavailableError(f"the run's successor at {urls[0]} does not answer yet")
+        raise UnavailableError("only a successor that inherits no false result will be watched")
 
     async def _check_ledger(self, watcher: Watcher, connection: Connection) -> None:
         try:
             await follow_ledger(watcher, connection.session, self._record_progress)
         except (ForkError, WrongResultError) as error:
-            self.finding = error
-            self.counts["forks" if isinstance(error, ForkError) else "violations"] += 1
+            is_fork = isinstance(error, ForkError)
+            finding = StoredFinding(
+                false_round=None if is_fork else watcher.current_round, message=str(error)
+            )
+            proof_path = self._directory / f"fork-{watcher.run.run_id.hex()[:16]}.proof"
             if isinstance(error, ProvedForkError):
-                path = self._directory / f"fork-{watcher.run.run_id.hex()[:16]}.proof"
-                self.finding = ForkError(f"{error} `roundledger verify {path}` proves that.")
-                await asyncio.to_thread(write_proof_file, path, error.evidence)
+                finding = StoredFinding(
+                    message=f"{error} `roundledger verify {proof_path}` proves that."
+                )
+            try:
+                await asyncio.to_thread(self._store_finding, watcher.run.run_id, finding)
+                if isinstance(error, ProvedForkError):
+                    await asyncio.to_thread(write_proof_file, proof_path, error.evidence)
+            except (OSError, StorageError) as write_error:
+                logger.error("a restart can lose the following finding: %s", write_error)
+            self._record_finding(finding)
             if not self._settings.outlives_findings:
-                raise self.finding from error
-            logger.error("%s", self.finding)
+                raise finding.build_error() from error
+
+    def _store_finding(self, run_id: Digest, finding: StoredFinding) -> None:
+        write_finding(get_finding_path(self._directory, run_id), finding)
+        if self._settings.watch.is_witness:  # An earlier copy of the directory lacks the finding.
+            Stamp(self.disk, STAMP_NAME).renew()
+
+    def _record_finding(self, finding: StoredFinding | None) -> None:
+        self.finding = finding
+        if finding:
+            self.counts["forks" if finding.false_round is None else "violations"] += 1
+            if self._settings.outlives_findings:
+                logger.error("%s", finding.message)
 
     def _record_progress(self, is_current: bool) -> bool:
         """Return whether there is nothing more to check in this run."""
@@ -319,11 +352,21 @@ class Supervisor:
                     parent = connection.run.manifest.parent
                     if parent is None or connection.run.run_id in known_ids:
                         continue
+                    if self._inherits_false_result(parent):
+                        continue
                     closings = await fetch_closings(connection.session)
                     if parent.run_id in known_ids or find_closing(closings, known_ids[-1]):
                         await self._switch_run(connection)
                         return True
         return False
+
+    def _inherits_false_result(self, parent: ParentLink) -> bool:
+        """A run between the watched one and `parent` can have passed it on."""
+        if self.finding is None or self.finding.false_round is None:
+            return False
+        if parent.run_id == self._location.run_ids[-1]:
+            return parent.round_number >= self.finding.false_round
+        return parent.run_id not in self._location.run_ids
 
     async def _switch_run(self, connection: Connection) -> None:
         await self._save_location(connection)

@@ -97,6 +97,8 @@ class Watcher:
         # The latest one. It names the successor once the run has been handed over.
         self.notice: LedgerNotice | None = None
         self.checked_round = 0
+        # After a `WrongResultError`, the first round that rests on the false result.
+        self.current_round = 0
         self._disk = disk
         self._settings = settings
         self._counts = counts
@@ -186,6 +188,7 @@ class Watcher:
         old_round, old_advisory_count = state.final_round, len(state.advisories)
         try:
             for count, entry in enumerate(batch.entries, 1):
+                self.current_round = state.final_round + 1
                 if state.final_round < start_round:
                     ledger.skip_entry(entry)
                     if state.final_round == start_round:
@@ -219,6 +222,7 @@ class Watcher:
             self._targets.remove(target)
 
     async def _check_round(self, downloader: Downloader, item: FinalizedRound) -> None:
+        self.current_round = item.round_number
         if self._settings.depth is not Depth.LEDGER:
             await self._tensors.check_round(downloader, item)
         if len(self._unchecked_rounds) == 1:
@@ -267,7 +271,8 @@ class Watcher:
         )
         data = msgspec.msgpack.encode(progress)
         await asyncio.to_thread(write_snapshot, self._disk, self._file_name, data)
-        if self._cosigned and not self._targets:
+        # Only a witness has checked at its start that the directory is no copy.
+        if self._settings.is_witness and self._cosigned and not self._targets:
             await asyncio.to_thread(Stamp(self._disk, STAMP_NAME).renew)
             await asyncio.to_thread(self._log.append_records, self._cosigned)
             self._counts["cosignatures"] += len(self._cosigned)
