@@ -96,7 +96,7 @@ export function verifySignatures(run, commands) {
       }
       lastSequenceNumber = sequenceNumber;
     },
-    revision: (number) => ensure([1, 2].includes(number), `revision ${number} of the rules is unknown`),
+    revision: (number) => ensure([1, 2, 3].includes(number), `revision ${number} of the rules is unknown`),
     report({ manifest, notice }) {
       verifyCosigned(verifyManifest(manifest), "verdict-notice", notice, notice[0].key_replacements ?? []);
     },

@@ -14,7 +14,7 @@ from tests.ledger.script import LedgerScript
 
 @pytest.mark.parametrize(
     ("released", "expected_count"),
-    [(rules.VERSION_1, 2), (rules.VERSION_2, 10), (rules.REVISION_1, 18)],
+    [(rules.VERSION_1, 2), (rules.VERSION_2, 10), (rules.REVISION_1, 18), (rules.REVISION_2, 27)],
 )
 def test_released_rules_gain_no_property(released, expected_count):
     assert sum(asdict(released).values()) == expected_count
@@ -25,6 +25,7 @@ def test_released_rules_gain_no_property(released, expected_count):
     [
         (PolicyV2(), [1, 1, 2, 2], [True, False, True, False], rules.REVISION_2),
         (PolicyV2(), [2, 1], [True, False], rules.REVISION_2),
+        (PolicyV2(), [2, 3, 3, 2], [True, True, False, False], rules.REVISION_3),
         (Policy(), [1, 2], [False, False], rules.VERSION_1),
     ],
 )

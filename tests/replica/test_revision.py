@@ -34,7 +34,7 @@ def test_leader_logs_the_revision_once_and_only_in_version_2(policy_type, expect
 
     cluster.loop.run(run_scenario())
     first_command = next(filter(None, commands), None)
-    assert commands.count(entries.ActivateRevision(2)) == expected_count
+    assert commands.count(entries.ActivateRevision(3)) == expected_count
     assert isinstance(first_command, entries.ActivateRevision) == bool(expected_count)
 
 

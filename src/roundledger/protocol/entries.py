@@ -199,7 +199,7 @@ class ActivateRevision(Record, frozen=True, tag="revision"):
     """Later entries follow the rules of `revision`. Version 2 only."""
 
     # A later one is a decoding error, because this release would apply other rules than the run.
-    revision: Literal[1, 2]
+    revision: Literal[1, 2, 3]
 
 
 class RecordReport(Record, frozen=True, tag="report"):

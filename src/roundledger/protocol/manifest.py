@@ -20,7 +20,14 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.rules import REVISION_1, REVISION_2, VERSION_1, VERSION_2, Rules
+from roundledger.protocol.rules import (
+    REVISION_1,
+    REVISION_2,
+    REVISION_3,
+    VERSION_1,
+    VERSION_2,
+    Rules,
+)
 from roundledger.protocol.signatures import (
     PublicKey,
     Signed,
@@ -207,7 +214,7 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
 
 
 class ManifestV2(Manifest, frozen=True, tag=2):
-    RULES_BY_REVISION = (VERSION_2, REVISION_1, REVISION_2)
+    RULES_BY_REVISION = (VERSION_2, REVISION_1, REVISION_2, REVISION_3)
 
     recipe: RecipeV2
     policy: PolicyV2

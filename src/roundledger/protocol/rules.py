@@ -9,7 +9,7 @@ each rule.
 from dataclasses import dataclass, replace
 from typing import Final
 
-LATEST_REVISION: Final = 2
+LATEST_REVISION: Final = 3
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -105,4 +105,7 @@ REVISION_2 = replace(
     presumes_fakes=True,
     changes_nodes=True,
     raises_repeat_rate=True,
+)
+REVISION_3 = replace(
+    REVISION_2,
 )

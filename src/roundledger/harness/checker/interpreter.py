@@ -106,12 +106,18 @@ class LedgerInterpreter:
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
             case entries.ActivateRevision(revision):
-                own_index = timeline.revision_2_index if revision == 2 else timeline.revision_index
-                if not timeline.draws_at_acceptance or own_index < log_index:
+                indexes = (
+                    timeline.revision_index,
+                    timeline.revision_2_index,
+                    timeline.revision_3_index,
+                )
+                if not timeline.draws_at_acceptance or indexes[revision - 1] < log_index:
                     self._report_stale_entry(Check.DURABLE_LEDGER, "no revision applies")
                 timeline.revision_index = min(timeline.revision_index, log_index)
-                if revision == 2:
+                if revision >= 2:
                     timeline.revision_2_index = min(timeline.revision_2_index, log_index)
+                if revision >= 3:
+                    timeline.revision_3_index = min(timeline.revision_3_index, log_index)
             case entries.OpenRound(round_number):
                 self._open_round(round_number)
             case entries.Accept(headers):

@@ -72,8 +72,8 @@ class Timeline:
         self.disproved_passes: dict[tuple[int, Slot], tuple[int, int]] = {}
         # (participant index, slot) of each conviction.
         self.convicted_slots: set[tuple[int, Slot]] = set()
-        # The log indexes of the entries that activated the rules of revisions 1 and 2.
-        self.revision_index = self.revision_2_index = NEVER
+        # The log indexes of the entries that activated the rules of revisions 1, 2 and 3.
+        self.revision_index = self.revision_2_index = self.revision_3_index = NEVER
         # The headers that a referee has re-executed.
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
