@@ -84,6 +84,11 @@ def create_rotation_orders(owner):
     return list(map(owner.sign_order, actions))
 
 
+def is_forger_banned(state):
+    """It returns on probation, and then fails its trial."""
+    return FORGER in state.audits.pardons and FORGER in state.convictions
+
+
 def download_files(root, owner, url):
     owner_key = owner.key.public_key.hex()
     key_option = ("--owner-key", owner_key)
@@ -116,6 +121,7 @@ async def write_paused_run(root, pardoned_indexes=()):
             scope.create_task(volunteer.run())
             await test_run.wait_for_state(lambda state: state.convictions)
             await submit_orders(owner.directory, rotation_orders)
+            await test_run.wait_for_state(is_forger_banned)
             await test_run.wait_for_state(
                 lambda state: len(state.convictions) == 2 and state.audits.beacon_position
             )
@@ -151,10 +157,7 @@ async def write_interrupted_run(root):
         await test_run.start_hosts(1, behaviors)
         async with join_run(invitation, root / "volunteer") as volunteer, TaskScope() as scope:
             scope.create_task(volunteer.run())
-            # The forger returns on probation, and is banned when it fails its trial.
-            await test_run.wait_for_state(
-                lambda state: FORGER in state.audits.pardons and FORGER in state.convictions
-            )
+            await test_run.wait_for_state(is_forger_banned)
             cluster.kill_nodes("referee-0")
             state = await test_run.wait_for_state(
                 lambda state: (

@@ -138,7 +138,9 @@ def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     assert report["final_rounds"] > last_round
     output = run_command("replay", root / "resumed").stdout
     assert f"Convicted: participant {FORGER}, for false_" in output
-    [line] = [item for item in output.splitlines() if f"Convicted: participant {FORGER}," in item]
+    lines = [item for item in output.splitlines() if f"Convicted: participant {FORGER}," in item]
+    # From 0.4.0 on, an earlier conviction has led to a probation.
+    [line] = [item for item in lines if "readmitted on probation" not in item]
     assert ("and pardoned." in line) == ("pardoned" in archive_path.name)
     version = RunDirectory(root / "run").read_run().manifest.format_version
     assert (
