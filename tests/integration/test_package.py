@@ -1,4 +1,4 @@
-"""The package works outside the checkout. These tests need git and a package index."""
+"""The package works outside the checkout. These tests need git, a package index and Python 3.15."""
 
 import json
 import os
@@ -6,6 +6,9 @@ import subprocess
 import sys
 
 import pytest
+
+# Users install without the lock file, and a newer Python gets newer dependencies.
+NEWEST_PYTHON = "python3.15"
 
 
 def run_program(*arguments, **options):
@@ -35,11 +38,17 @@ def list_package_files(directory):
     return {path.relative_to(directory) for path in paths if path.is_file()}
 
 
-@pytest.mark.parametrize("create_source", [build_wheel, create_git_url])
+@pytest.mark.parametrize(
+    ("create_source", "python", "is_locked"),
+    [(build_wheel, sys.executable, True), (create_git_url, NEWEST_PYTHON, False)],
+    ids=["locked-wheel", "unlocked-git-url"],
+)
 @pytest.mark.long
 # On busy cores, the installation alone has taken seven minutes.
 @pytest.mark.timeout(1800)
-def test_installed_demo_runs_with_a_cold_kernel_cache(create_source, tmp_path, pytestconfig):
+def test_installed_demo_runs_with_a_cold_kernel_cache(
+    create_source, python, is_locked, tmp_path, pytestconfig
+):
     checkout, prefix = pytestconfig.rootpath, tmp_path / "virtual environment"
     expected_files = list_package_files(checkout / "src" / "roundledger")
     source = create_source(checkout, tmp_path / "source")
@@ -49,8 +58,8 @@ def test_installed_demo_runs_with_a_cold_kernel_cache(create_source, tmp_path, p
         if not name.startswith(("PYTHON", "NUMBA"))
     }
     options = {"cwd": tmp_path, "env": environment}
-    constraint = ("--constraint", checkout / "requirements.lock")
-    run_program(sys.executable, "-m", "venv", prefix, **options)
+    constraint = ("--constraint", checkout / "requirements.lock") if is_locked else ()
+    run_program(python, "-m", "venv", prefix, **options)
     run_program(prefix / "bin" / "pip", "install", *constraint, source, **options)
     (package,) = prefix.glob("lib/*/site-packages/roundledger")
     assert list_package_files(package) == expected_files

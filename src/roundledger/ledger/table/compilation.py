@@ -10,6 +10,7 @@ from functools import cache, cached_property
 from typing import Any, ParamSpec, TypeVar, get_args, get_origin
 
 import numpy as np
+from numpy.typing import NDArray
 
 from roundledger.ledger.table.layout import Arrays, IntegerRows, create_arrays
 from roundledger.training.jit import Kernel
@@ -18,6 +19,7 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _OPTIONS = {"boundscheck": True, "nogil": False, "_nrt": False, "no_cfunc_wrapper": True}
+_ARRAY_ALIAS: Any = NDArray
 _ENTRY_POINTS: list["TypedKernel[..., Any]"] = []
 
 
@@ -39,9 +41,10 @@ def _convert_annotation(annotation: Any) -> Any:
     if get_origin(annotation) is tuple:
         members = list(map(_convert_annotation, get_args(annotation)))
         return None if None in members else numba_types.Tuple(members)
-    if get_origin(annotation) is np.ndarray:
-        [scalar_type] = get_args(get_args(annotation)[1])
-        return None if scalar_type is Any else typeof(scalar_type())[:]
+    # What `NDArray[...]` consists of depends on NumPy's version.
+    for scalar_type in np.sctypeDict.values():
+        if annotation == _ARRAY_ALIAS[scalar_type]:
+            return typeof(scalar_type())[:]
     return None
 
 
