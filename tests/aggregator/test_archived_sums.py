@@ -1,11 +1,17 @@
 """With `archive_sums`, the archive gets a round's compact sum and never its updates."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
+from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.repair import (
     archive_checks,
     archiver,
@@ -15,9 +21,10 @@ from roundledger.server.aggregator.repair import (
 )
 from roundledger.server.aggregator.repair.takeovers import TAKEOVER_DELAY_MS
 from roundledger.server.aggregator.store import archived_rounds
+from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.training.sum_coding import MAGIC
+from roundledger.training.sum_coding import MAGIC, decode_sum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_pruned_sums import check_pruned_round, run_verified_rounds
@@ -149,15 +156,85 @@ async def lose_unsynced_objects(cluster):
 )
 @run_simulated
 async def test_a_lost_group_rebuilds_a_round_that_awaits_retention(finalize_round):
-    cluster = await start_cluster(retention_rounds=100)
-    requested = refuse_reexecutions(cluster, {0, 1})
+    cluster = await start_cluster(retention_rounds=8)
+    referee = Service(lambda: cluster.state.position)
+    referee.bind(REEXECUTE_STRIPE, AsyncMock(side_effect=UnavailableError("the referee is down")))
+    cluster.network.attach("referee-0", referee)  # The weights must need no re-execution.
     await finalize_round(cluster)
     assert not list_uploaded_rounds(cluster, "index")
     cluster.restart_nodes(wiped_indexes=cluster.indexes)
     await cluster.wait_until_ready()
-    await run_paced_rounds(cluster, 1)
+    await run_paced_rounds(cluster, 7)
+    assert not await is_pruned_anywhere(cluster, 1)
+    await run_paced_rounds(cluster, 4)
     await check_pruned_round(cluster, 1)
-    assert not requested
+
+
+async def is_pruned_anywhere(cluster, round_number):
+    stores = [node.members[0].store for node in cluster.nodes.values()]
+    indexes = [await store.history.find_index(round_number) for store in stores]
+    indexes.append(await stores[0].archive.find_index(round_number))
+    return any(index and index.location in PRUNED_LOCATIONS for index in indexes)
+
+
+async def lose_all_disks(cluster, finalize_round):
+    await finalize_round()
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+
+
+async def lose_all_blocks(cluster, finalize_round):
+    await finalize_round()
+    await asyncio.sleep(200)  # A run that stands still archives its waiting updates.
+    assert not any(map(cluster.count_local_rounds, cluster.indexes))
+    (key,) = [key for key in cluster.archive.objects if key.endswith("0000000001/000000")]
+    del cluster.archive.objects[key]
+
+
+async def copy_during_outage(cluster, finalize_round):
+    cluster.crash_node(2)
+    await finalize_round()
+    with patch.object(compaction._Compaction, "_fetch_payloads", AsyncMock(return_value={})):
+        cluster.start_node(2)
+        await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize("is_reexecuted", [False, True], ids=["sampled", "waiting"])
+@pytest.mark.parametrize("inject_fault", [lose_all_disks, lose_all_blocks, copy_during_outage])
+@run_simulated
+async def test_only_retention_replaces_updates_by_their_sum(inject_fault, is_reexecuted):
+    cluster = await start_cluster()
+
+    async def finalize_round():
+        if is_reexecuted:
+            await run_verified_rounds(cluster, 1)
+        else:
+            await cluster.run_rounds(1, is_finalized=True)
+        await wait_until(lambda: list_uploaded_rounds(cluster, "sum-index"))
+
+    await inject_fault(cluster, finalize_round)
+    for _ in range(120):
+        await asyncio.sleep(1)
+        with suppress(KeyError):  # A node is starting.
+            assert not await is_pruned_anywhere(cluster, 1)
+    for index in cluster.indexes:
+        await cluster.check_updates(index, 1)
+
+
+@run_simulated
+async def test_the_archived_sum_backs_up_a_kept_round_with_a_lost_fake():
+    cluster = await start_cluster()
+    refuse_reexecutions(cluster, {0, 1})
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until(lambda: list_uploaded_rounds(cluster, "sum-index"))
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await cluster.wait_until_ready()
+    await run_paced_rounds(cluster, 6)
+    assert not await is_pruned_anywhere(cluster, 1)
+    digest = cluster.replica.round_replies[1][0].commit.results[0].aggregate
+    for index in cluster.indexes:
+        assert "final_round_incomplete" in cluster.list_problems(index)
+        reply = await cluster.call(index, GET_SUM, ObjectRead(0, 1, digest))
+        assert decode_sum(cluster.recipe, 0, reply.data, HOST_COUNT).compute_digest() == digest
 
 
 @run_simulated

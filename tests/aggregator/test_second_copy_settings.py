@@ -67,14 +67,14 @@ def test_a_large_audited_run_archives_sums(tmp_path, monkeypatch, large_count, o
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])
-def test_only_a_node_of_an_earlier_release_evicts_by_default(tmp_path, is_earlier_release):
+def test_no_node_evicts_by_default(tmp_path, is_earlier_release):
     run, directory = create_node_directory(tmp_path)
     if is_earlier_release:
         text = directory.config_path.read_text()
         directory.config_path.write_text(text.replace("is_archive_replicated = false", ""))
     with patch("roundledger.server.aggregator.node.Aggregator") as aggregator_type:
         build_node(directory, directory.read_config(), NodeContext(run, 0, {}, None, None, None))
-    assert aggregator_type.call_args.args[1].is_archive_replicated is is_earlier_release
+    assert aggregator_type.call_args.args[1].is_archive_replicated is False
 
 
 def test_the_second_bucket_must_be_another_one():

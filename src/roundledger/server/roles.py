@@ -7,8 +7,6 @@ from dataclasses import replace
 from itertools import islice
 from typing import TYPE_CHECKING
 
-from msgspec import structs
-
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.api.ownership import InheritedInvite
@@ -92,8 +90,6 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
     )
     loader = files if manifest.has_stored_weights else None
     settings = config.settings.aggregator
-    if settings.is_archive_replicated is None:  # The disk was sized for an earlier release.
-        settings = structs.replace(settings, is_archive_replicated=True)
     archives = [
         _open_bucket(item, directory)
         for item in (settings.archive, settings.backup_archive, settings.mirror)

@@ -28,8 +28,7 @@ def choose_archive_content(settings: RunSettings, recipe: Recipe) -> RunSettings
     return replace(settings, nodes=replace(settings.nodes, aggregator=aggregator))
 
 
-def declare_second_copy(nodes: NodeSettings, recipe: Recipe) -> NodeSettings:
-    """A node.toml without `is_archive_replicated` would evict backups as release 0.3.0 did."""
+def check_second_copy(nodes: NodeSettings, recipe: Recipe) -> None:
     settings = nodes.aggregator
     has_second_copy = settings.backup_archive or settings.is_archive_replicated
     is_large = recipe.parameter_count >= LARGE_RUN_PARAMETER_COUNT
@@ -40,5 +39,3 @@ def declare_second_copy(nodes: NodeSettings, recipe: Recipe) -> NodeSettings:
             "run.toml, add a [nodes.aggregator.backup_archive] table with another bucket, or set "
             "is_archive_replicated = true under [nodes.aggregator] if the archive replicates itself"
         )
-    is_replicated = bool(settings.is_archive_replicated)
-    return replace(nodes, aggregator=replace(settings, is_archive_replicated=is_replicated))

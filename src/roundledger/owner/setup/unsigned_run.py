@@ -12,7 +12,7 @@ from roundledger.network.certificates import RunAuthority
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.ordering.signing import Owner, create_owner_directory, generate_seed
 from roundledger.owner.servers.credentials import issue_peer_identities, issue_server_identities
-from roundledger.owner.setup.archive_defaults import choose_archive_content, declare_second_copy
+from roundledger.owner.setup.archive_defaults import check_second_copy, choose_archive_content
 from roundledger.owner.setup.parent import ParentCheckpoint
 from roundledger.owner.setup.placement import choose_aggregator_count, plan_placement
 from roundledger.owner.setup.program_trial import verify_plugin
@@ -66,7 +66,8 @@ class UnsignedRun:
         self.placement = plan_placement(cluster, recipe.stripe_count)
         # A successor keeps what its predecessor archived.
         settings = settings if predecessor else choose_archive_content(settings, recipe)
-        self._settings = replace(settings, nodes=declare_second_copy(settings.nodes, recipe))
+        check_second_copy(settings.nodes, recipe)
+        self._settings = settings
         self._predecessor = predecessor
         witnesses = parse_witness_policy(settings.witnesses).witnesses
         self._extensions = replace(

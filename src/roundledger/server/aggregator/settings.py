@@ -77,9 +77,8 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # only once this bucket has it.
     backup_archive: ArchiveSettings | None = None
     # True declares that the archive keeps an independent copy of every object, so that a short disk
-    # may delete backups without a `backup_archive`. `init` always writes this setting. A node.toml
-    # without it is of release 0.3.0 or earlier, and keeps that release's eviction.
-    is_archive_replicated: bool | None = None
+    # may delete backups without a `backup_archive`.
+    is_archive_replicated: bool = False
     # Local copies stay until the archive has kept theirs for this long. A store can acknowledge and
     # serve unsynced bytes, which Linux writes back within 35 s.
     archive_durability_ms: Unsigned = 60_000

@@ -36,6 +36,7 @@ from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.store.verified import verify_sum
 from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.training.sum_coding import encode_sum, is_compact
 
@@ -112,8 +113,20 @@ async def ensure_backup(store: StripeStore, peers: PeerGroup, commit: StripeComm
     return await _copy_from_bucket(store, commit)
 
 
+async def back_up_archived_sum(store: StripeStore, commit: StripeCommit) -> None:
+    """Copy the sum that was archived at finality, from which an incomplete round is derived."""
+    if not store.archive or await store.backups.has_backup(commit):
+        return
+    with suppress(*RECOVERABLE_ERRORS):  # The round's next failure repeats this.
+        if index := await store.archive.infer_sum_index(commit):
+            byte_count = index.count_content_bytes(store.stripe.payload_bytes)
+            store.space.allocate_bytes(byte_count, SpaceUse.OLDEST_ROUND)
+            data = await store.archive.read_content(index, 0, byte_count)
+            await store.backups.write_backup(commit, _open_bytes(data))
+
+
 def may_evict_backups(store: StripeStore) -> bool:
-    return bool(store.remote_backups or store.stripe.settings.is_archive_replicated)
+    return bool(store.remote_backups) or store.stripe.settings.is_archive_replicated
 
 
 async def has_second_copy(store: StripeStore, commit: StripeCommit) -> bool:

@@ -21,7 +21,7 @@ from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.backups import restore_backup
+from roundledger.server.aggregator.repair.backups import back_up_archived_sum, restore_backup
 from roundledger.server.aggregator.repair.compaction import (
     LostUpdatesError,
     require_updates,
@@ -30,6 +30,7 @@ from roundledger.server.aggregator.repair.compaction import (
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.repair.pruner import is_due_for_pruning
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority
 from roundledger.server.aggregator.repair.results import collect_result
 from roundledger.server.aggregator.store.catalog import (
@@ -297,12 +298,12 @@ class FinalRoundRepairer:
             if store.archive and failure and isinstance(failure.error, LostUpdatesError):
                 await require_updates(store, peers, commit, failure.error.update_indexes)
             extents = await write_compacted(store, peers, commit, temporary_name)
-        except LostUpdatesError as error:
-            # Adopting the sum would delete the remaining updates, which retention may keep.
-            is_partial = len(error.update_indexes) < commit.update_count
-            needs_index = is_partial and bool(store.stripe.settings.archive_sums)
+        except LostUpdatesError:
+            # A timeout raises this too, and adopting a sum deletes the updates on every member.
+            needs_index = not (store.archive and await is_due_for_pruning(store, commit))
             if not is_pruned and (copied := await self._copy_sum(commit, needs_index=needs_index)):
                 return copied
+            await back_up_archived_sum(store, commit)
             raise
         name = store.history.format_name(commit.round_number, Location.COMPACTED)
         # Every compacted file of a round has the same layout, so an old index stays valid.

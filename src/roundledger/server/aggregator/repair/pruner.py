@@ -24,6 +24,40 @@ from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RetrySchedule
 
 
+def _is_held(store: StripeStore, round_number: int) -> bool:
+    """Re-execution reproduces no fake, no varying result and no update of removed data."""
+    state = store.ledger.state
+    slots = [advisory.slot for advisory in state.advisories]
+    slots += [variation.slot for variation in state.variations]
+    slots += [dispute.header.slot for dispute in state.disputes]
+    if any(slot.round_number == round_number for slot in slots):
+        return True
+    readers = state.removal.readers if state.removal else ()
+    index = bisect_left(readers, round_number, key=lambda item: item.round_number)
+    is_reader = index < len(readers) and readers[index].round_number == round_number
+    return is_reader or awaits_removal(state, round_number)
+
+
+async def _may_prune(store: StripeStore, commit: StripeCommit) -> bool:
+    if not await store.backups.is_sum_sufficient(commit):
+        return False
+    # Unlike a summary, a certificate never counts a pass that a conviction has voided.
+    request = CertificateRead(commit.round_number, min_log_index=store.ledger.state.log_index)
+    reexecuted_count = await store.ledger.read_confirmed(
+        GET_CERTIFICATE, request, lambda reply: reply.certificate.finalization.reexecuted_count
+    )
+    return reexecuted_count == commit.update_count
+
+
+async def is_due_for_pruning(store: StripeStore, commit: StripeCommit) -> bool:
+    """Return whether retention would replace the round's updates by their sum now."""
+    retention_rounds, number = store.stripe.settings.retention_rounds, commit.round_number
+    if not retention_rounds or number > store.ledger.require_final_round() - retention_rounds:
+        return False
+    await store.ledger.synchronize()
+    return await _may_prune(store, commit) and not _is_held(store, number)
+
+
 class Pruner:
     def __init__(self, store: StripeStore, peers: PeerGroup, retention_rounds: int) -> None:
         self._store = store
@@ -51,39 +85,15 @@ class Pruner:
 
     async def _examine_round(self, number: int) -> None:
         store, history = self._store, self._store.history
-        if store.catalog.is_incomplete(number) or self._is_held(number):
+        if store.catalog.is_incomplete(number) or _is_held(store, number):
             return
         async with history.lock_round(number):
             index = await history.read_index(number)
             if index.location in PRUNED_LOCATIONS:
                 await history.delete_other_copies(index)
-            elif await self._may_prune(index.commit) and not await self._prune_round(index):
+            elif await _may_prune(store, index.commit) and not await self._prune_round(index):
                 return
             store.catalog.finish_task(number, RoundTask.PRUNE)
-
-    def _is_held(self, round_number: int) -> bool:
-        """Re-execution reproduces no fake, no varying result and no update of removed data."""
-        state = self._store.ledger.state
-        slots = [advisory.slot for advisory in state.advisories]
-        slots += [variation.slot for variation in state.variations]
-        slots += [dispute.header.slot for dispute in state.disputes]
-        if any(slot.round_number == round_number for slot in slots):
-            return True
-        readers = state.removal.readers if state.removal else ()
-        index = bisect_left(readers, round_number, key=lambda item: item.round_number)
-        is_reader = index < len(readers) and readers[index].round_number == round_number
-        return is_reader or awaits_removal(state, round_number)
-
-    async def _may_prune(self, commit: StripeCommit) -> bool:
-        store, ledger, number = self._store, self._store.ledger, commit.round_number
-        if not await store.backups.is_sum_sufficient(commit):
-            return False
-        # Unlike a summary, a certificate never counts a pass that a conviction has voided.
-        request = CertificateRead(number, min_log_index=ledger.state.log_index)
-        reexecuted_count = await ledger.read_confirmed(
-            GET_CERTIFICATE, request, lambda reply: reply.certificate.finalization.reexecuted_count
-        )
-        return reexecuted_count == commit.update_count
 
     async def _prune_round(self, index: FinalIndex) -> bool:
         """Return False if the round is held now. The archiver deletes the archive's blocks."""
@@ -95,7 +105,7 @@ class Pruner:
         # withheld, or this barrier finds the exclusion.
         with store.catalog.withhold_updates(number):
             await store.ledger.synchronize()
-            if is_pruned := not self._is_held(number):
+            if is_pruned := not _is_held(store, number):
                 await history.write_result(summed, result)
         if is_pruned and store.archive:
             store.catalog.apply_event(number, RoundEvent.UPLOAD_NEEDED)
