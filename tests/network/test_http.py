@@ -101,6 +101,10 @@ BAD_REQUESTS = {
     "wrong type": (build_request("POST", "/echo", body=encode({"payload": 1})), "invalid"),
     "deep nesting": (
         build_request("POST", "/echo", body=b"\x81\xa1x" + b"\x91" * 10**6),
+        "too_large",
+    ),
+    "deep nesting within the limit on items": (
+        build_request("POST", "/echo", body=b"\x81\xa1x" + b"\x91" * 10**5 + bytes(10**6)),
         "invalid",
     ),
     "false array size": (build_request("POST", "/echo", body=b"\xdd\xff\xff\xff\xff"), "invalid"),

@@ -5,7 +5,7 @@ import select
 import socket
 import sys
 import weakref
-from contextlib import ExitStack, closing, suppress
+from contextlib import AsyncExitStack, ExitStack, closing, suppress
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -13,7 +13,7 @@ import pytest
 import uvloop
 
 from roundledger.network.certificates import RunAuthority
-from roundledger.network.fair_share import FairShare
+from roundledger.network.fair_share import BodyShare, FairShare
 from roundledger.network.http_connections import READ_THRESHOLD_BYTES
 from roundledger.network.http_mapping import CREDENTIAL_HEADER, MESSAGEPACK_TYPE
 from roundledger.network.http_objects import SEGMENT_BYTES
@@ -136,6 +136,88 @@ def test_a_new_connection_evicts_the_longest_idle_one_of_its_address(open_connec
             assert fixture.get_metric("refused_connections_total") == 0
 
     uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(
+    "request_bytes",
+    [
+        b"",
+        build_request("GET", "/items/1"),
+        UNFINISHED_UPLOAD,
+        build_request("POST", "/echo", body=encode(Echo(is_gated=True))),
+    ],
+    ids=["silent", "idle", "slow body", "long poll"],
+)
+def test_a_new_address_evicts_a_connection_of_the_largest_holder(open_connections, request_bytes):
+    async def scenario():
+        async with start_http(max_connections=32) as fixture:
+            sockets, share = [], fixture.server.listener.share
+            for index, count in enumerate([16, 8, 4, 2, 1, 1]):
+                sockets.extend(
+                    open_connections(fixture.port, count, request_bytes, f"127.0.1.{index}")
+                )
+                await wait_until(lambda: share.used == len(sockets))
+            await wait_until(
+                lambda: not request_bytes or fixture.get_metric("requests_total") == 32
+            )
+            assert await fixture.call(ECHO, Echo()) == Echo()
+            await wait_until(lambda: count_closed(sockets[:16]) == 1)
+            assert (count_closed(sockets[16:]), share.used) == (0, 32)
+            fixture.service.gate.set()
+            for client in sockets:
+                client.close()
+            await wait_until(lambda: fixture.get_metric("connections") == share.used == 1)
+
+    uvloop.run(scenario())
+
+
+def test_strangers_on_the_peer_port_neither_exclude_nor_evict_a_node(open_connections):
+    async def scenario():
+        settings = PeerSettings(32, connect_timeout_ms=TIMEOUT_MS, silence_timeout_ms=TIMEOUT_MS)
+        server = PeerServer(EchoService(), build_identity("replica-0"), settings)
+        async with run_server(server) as port, AsyncExitStack() as stack:
+
+            async def connect_node():
+                transport = stack.enter_context(closing(connect_peer(port)))
+                await transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+
+            for _ in range(16):
+                await connect_node()
+            nodes = set(server.connections)
+            for index, count in enumerate([8, 4, 2, 1, 1]):
+                open_connections(port, count, address=f"127.0.1.{index}")
+            await wait_until(lambda: len(server.connections) == 32)
+            [client] = open_connections(port, 1, address="127.0.2.1")
+            await wait_until(lambda: select.select([client], [], [], 0)[0] or has_newcomer(server))
+            assert has_newcomer(server) and nodes <= server.connections
+
+    def has_newcomer(server):
+        return any(item._permit.address == "127.0.2.1" for item in server.connections)
+
+    uvloop.run(scenario())
+
+
+def test_granting_to_waiters_is_not_quadratic_in_their_addresses():
+    async def count_calls(address_count):
+        share, call_count = BodyShare(4), 0
+
+        async def hold_unit(address):
+            assert await share.acquire(address, 1, timeout_ms=TIMEOUT_MS)
+            await asyncio.sleep(0)
+            share.release(address)
+
+        def count_call(*_):
+            nonlocal call_count
+            call_count += 1
+
+        sys.setprofile(count_call)
+        try:
+            await asyncio.gather(*(hold_unit(str(index)) for index in range(address_count)))
+        finally:
+            sys.setprofile(None)
+        return call_count
+
+    assert asyncio.run(count_calls(1000)) < 12 * asyncio.run(count_calls(100))
 
 
 def test_unfinished_tls_handshakes(open_connections, tmp_path, caplog):

@@ -7,5 +7,5 @@ The servers serve a `protocol.rpc.Service`, and the transports implement its `Tr
     Both         http_mapping, sockets, resolver
     Nodes        peer_server, peer_transport, peer_connection, peer_bulk, peer_handshake
     TLS          tls, tls_stream, certificates
-    Limits       settings, listener, fair_share, scheduler
+    Limits       settings, listener, connection_permits, body_items, fair_share, scheduler
 """

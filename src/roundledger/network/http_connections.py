@@ -9,14 +9,14 @@ from http import HTTPStatus
 
 import httptools
 
-from roundledger.network.fair_share import AddressQuota, BodyShare, FairShare
+from roundledger.network.connection_permits import ConnectionPermit
+from roundledger.network.fair_share import AddressQuota, BodyShare, FairShare, TimeBudget
 from roundledger.network.http_stream import (
     WRITE_CHUNK_BYTES,
     HttpStream,
     allocate_buffer,
 )
 from roundledger.network.link_scheduler import Flow, LinkScheduler
-from roundledger.network.listener import ConnectionPermit
 from roundledger.network.reply_reserve import ReplyReserve
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
@@ -86,8 +86,8 @@ class ClientLimits:
         self.reader_traffic = TrafficClass(settings, READER_REQUESTS_PER_ITERATION)
         self.small_body_share = BodyShare(settings.max_small_body_bytes)
         self.small_reply_reserve = ReplyReserve(settings.max_small_body_bytes // 8)
-        self.json_share = FairShare(settings.max_json_ms_per_second)
-        self.decoding_share = FairShare(settings.max_decoding_ms_per_second)
+        self.json_share = TimeBudget(settings.max_json_ms_per_second)
+        self.decoding_share = TimeBudget(settings.max_decoding_ms_per_second)
         self.body_scheduler = FairScheduler(BODY_TURNS_PER_ITERATION, ADDRESS_MS_PER_ITERATION)
         self.counters: Counter[str] = Counter()
         self.date_line = _format_date_line()
@@ -117,14 +117,15 @@ class ClientLimits:
             if not idle:
                 del self._idle_connections[connection.address]
 
-    def evict_idle_connection(self, address: str) -> None:
+    def evict_idle_connection(self, address: str) -> bool:
         """Hosts that share an address leave idle connections behind at each failover."""
         while idle := self._idle_connections.get(address):
             self.remove_idle_connection(connection := next(iter(idle)))
             if connection.is_reusable and not connection.is_busy:
                 self.counters["evicted_connections"] += 1
                 connection.evict()
-                return
+                return True
+        return False
 
     async def wait_for_rate(self, address: str) -> None:
         if not await self.request_share.acquire(address, 1, timeout_ms=_RATE_WAIT_MS):
@@ -174,6 +175,7 @@ class ClientConnection(HttpStream):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.limits.connections.add(self)
+        self._permit.abort_connection = self._abort_for_eviction
         self.deadline = self._compute_deadline(0)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -218,6 +220,10 @@ class ClientConnection(HttpStream):
         self.abort()
         self.is_closed = True
         self._release_if_unused()
+
+    def is_abandoned(self) -> bool:
+        """Tasks that the handler has started inherit its context, and may outlive the request."""
+        return self.is_closed and asyncio.current_task() is self._task
 
     async def read_body(self, body_bytes: int) -> Buffer:
         """Return the request's body. A client below the minimum rate is disconnected."""
@@ -291,6 +297,10 @@ class ClientConnection(HttpStream):
             self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)
             await self.write_buffers(head, chunk)
             head, self.deadline = b"", math.inf
+
+    def _abort_for_eviction(self) -> None:
+        self.limits.counters["evicted_connections"] += 1
+        self.abort()
 
     def _get_flow(self) -> Flow:
         if self._flow is None:

@@ -36,6 +36,7 @@ class Page:
     body: bytes
     # From `format_headers`.
     header_lines: bytes
+    status: int = HTTPStatus.OK
 
 
 class ReplyEncoder:
@@ -79,7 +80,7 @@ def encode_reply(connection: ClientConnection, reply: object) -> Page:
 
 def send_page(connection: ClientConnection, page: Page) -> Awaitable[None]:
     if len(page.body) <= BUFFER_BYTES:
-        return connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
+        return connection.send_response(page.status, page.header_lines, page.body)
     return _send_counted_page(connection, page)
 
 
@@ -94,12 +95,12 @@ async def _send_counted_page(connection: ClientConnection, page: Page) -> None:
         connection.priority = Priority.BULK
     if share.is_nearly_full():
         with reserve.hold_bytes(body_bytes, connection.abort):
-            await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
+            await connection.send_response(page.status, page.header_lines, page.body)
         return
     # The page is already in memory, so waiting for room would not bound anything.
     if not share.try_acquire(address, body_bytes):
         raise limits.build_limit_error(address, limit_name)
     try:
-        await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
+        await connection.send_response(page.status, page.header_lines, page.body)
     finally:
         share.release(address, body_bytes)

@@ -13,6 +13,7 @@ from urllib.parse import parse_qsl, unquote
 
 import msgspec
 
+from roundledger.network.body_items import MAX_UNSCANNED_BYTES, count_items, load_item_counter
 from roundledger.network.fair_share import BodyShare
 from roundledger.network.http_connections import (
     BUFFER_BYTES,
@@ -47,7 +48,15 @@ from roundledger.protocol.replies import (
     UnavailableError,
     WrongNodeError,
 )
-from roundledger.protocol.rpc import Binding, Endpoint, Priority, Route, Service, caller_address
+from roundledger.protocol.rpc import (
+    Binding,
+    Endpoint,
+    Priority,
+    Route,
+    Service,
+    caller_address,
+    is_request_abandoned,
+)
 from roundledger.protocol.upload_credentials import CredentialVerifier, KeyLookup
 from roundledger.protocol.versions import (
     PROTOCOL_VERSION,
@@ -57,6 +66,8 @@ from roundledger.protocol.versions import (
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
+# Decoding this many values takes less than 1 ms. An upload has fewer.
+MAX_UNMETERED_ITEM_COUNT = 1024
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 _CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
 _VERSION_HEADER_KEY = VERSION_HEADER.lower().encode()
@@ -128,6 +139,8 @@ class HttpServer:
                 self._router.add_route(route.method, route.path, create_handler)
                 if route.precedes_readers != (route.method == "POST"):
                     self._reclassified_routes.add_route(route.method, route.path, route)
+                if route.method == "POST":
+                    load_item_counter()
 
     def add_page(self, path: str, build_page: Callable[[], Page | Awaitable[Page]]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
@@ -168,7 +181,7 @@ class HttpServer:
 
     def count_connections(self) -> int:
         """Omit those that their clients have closed. They count against limits until a reply."""
-        return self.listener.share.used - len(self._limits.abandoned_connections)
+        return self.listener.count_connections() - len(self._limits.abandoned_connections)
 
     def describe_overload(self) -> str | None:
         return self._limits.link.describe_overload()
@@ -194,6 +207,7 @@ class HttpServer:
         limits, address, headers = self._limits, connection.address, connection.headers
         limits.counters["requests"] += 1
         caller_address.set(address)
+        is_request_abandoned.set(connection.is_abandoned)
         if self.surplus_connection_count:
             self.surplus_connection_count -= 1
             connection.is_reusable = False
@@ -208,6 +222,8 @@ class HttpServer:
                 await limits.wait_for_rate(address)
             if not scheduler.try_start_turn(address):
                 await scheduler.wait_for_turn(address)
+            if connection.is_closed:
+                return
             if connection.parse_error is not None:
                 raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
             if headers.get(_RUN_HEADER_KEY) not in self._usual_run_headers:
@@ -215,14 +231,17 @@ class HttpServer:
             if headers.get(_VERSION_HEADER_KEY) != _VERSION_BYTES:
                 _verify_version(connection, is_required=_is_unversioned_release(connection))
             await self._get_handler(connection.method, connection.target)(connection)
+            return
         except RequestError as error:
-            await self._send_error(connection, error)
+            page = self._encode_error(connection, error)
         except Exception as error:
             if isinstance(error, ConnectionError) and connection.is_closing():
                 raise
             logger.exception("the handler of %r failed", connection.target.partition(b"?")[0])
             message = "internal error; the node's log has the details"
-            await self._send_error(connection, UnavailableError(message))
+            page = self._encode_error(connection, UnavailableError(message))
+        # An error's traceback holds the request, which no limit counts any more.
+        await self._send_error(connection, page)
 
     def _verify_run(self, connection: ClientConnection) -> None:
         """TLS does not tell runs apart: all runs of one owner have the same trust anchor."""
@@ -260,17 +279,24 @@ class HttpServer:
         handler = self._handle_object if route.immutable else self._handle_get
         return partial(handler, binding.endpoint, request)
 
-    async def _send_error(self, connection: ClientConnection, error: RequestError) -> None:
+    def _encode_error(self, connection: ClientConnection, error: RequestError) -> Page:
         self._limits.counters[f"{error.code}_errors"] += 1
-        if connection.has_sent_head:
-            connection.abort()  # A short body tells clients and caches to discard the response.
-            return
-        connection.priority = Priority.ROUND  # An error is small, and has no turn to wait for.
         page = encode_reply(connection, error.build_reply(self._service.get_position()))
+        page.status = error.http_status
         if isinstance(error, UnavailableError):
             retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
             page.header_lines += b"Retry-After: %d\r\n" % math.ceil(retry_after_ms / 1000)
-        await connection.send_response(error.http_status, page.header_lines, page.body)
+        return page
+
+    async def _send_error(self, connection: ClientConnection, page: Page) -> None:
+        if connection.has_sent_head:
+            connection.abort()  # A short body tells clients and caches to discard the response.
+            return
+        connection.priority = Priority.ROUND  # An error has no turn to wait for.
+        try:
+            await send_page(connection, page)
+        except RequestError as error:  # A limit has refused the page, with a short message.
+            await self._send_error(connection, self._encode_error(connection, error))
 
     async def _handle_get(
         self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
@@ -355,15 +381,18 @@ class HttpServer:
         if body_bytes <= BUFFER_BYTES:
             return decode(await connection.read_body(body_bytes), request_type)
         limits, address = self._limits, connection.address
-        is_large = body_bytes > SMALL_BODY_BYTES
-        if is_large:
-            await limits.wait_for_decoding_time(address)
         body = await connection.read_body(body_bytes)
         scheduler = connection.traffic_class.scheduler
         if not scheduler.try_start_turn(address):
             await scheduler.wait_for_turn(address, is_continuation=True)
-        if is_large and not limits.decoding_share.has_capacity(address):
-            raise limits.build_limit_error(address, "max_decoding_ms_per_second")
+        item_count = count_items(body) if body_bytes > MAX_UNSCANNED_BYTES else 0
+        if body_bytes <= SMALL_BODY_BYTES or item_count <= MAX_UNMETERED_ITEM_COUNT:
+            return decode(body, request_type)
+        if not limits.decoding_share.has_capacity(address):
+            await limits.wait_for_decoding_time(address)
+            await scheduler.wait_for_turn(address, is_continuation=True)
+            if not limits.decoding_share.has_capacity(address):
+                raise limits.build_limit_error(address, "max_decoding_ms_per_second")
         start_seconds = time.thread_time()
         try:
             return decode(body, request_type)

@@ -11,7 +11,7 @@ import socket
 import ssl
 from collections.abc import AsyncIterable, Callable
 
-from roundledger.network.fair_share import FairShare
+from roundledger.network.connection_permits import ConnectionPermit, PermitTable
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.network.tls import check_listener
@@ -35,33 +35,18 @@ ConnectionSource = socket.socket | AsyncIterable[socket.socket]
 logger = logging.getLogger(__name__)
 
 
-class ConnectionPermit:
-    """One unit of a listener's `max_connections`. Releasing it again has no effect."""
-
-    def __init__(self, share: FairShare, address: str) -> None:
-        self.address = address
-        self._share: FairShare | None = share
-
-    def release(self) -> None:
-        if self._share:
-            self._share.release(self.address)
-            self._share = None
-
-
 class Listener:
-    """Once its connection is made, a protocol from `create_protocol` must release the permit.
-
-    `evict_connection` may release a permit of an address that has used up its share.
-    """
+    """Once its connection is made, a protocol from `create_protocol` must release the permit."""
 
     def __init__(
         self,
         create_protocol: Callable[[ConnectionPermit], StreamProtocol],
         max_connections: int,
         handshake_timeout_ms: int,
-        evict_connection: Callable[[str], None] = lambda _: None,
+        evict_idle_connection: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        self.share = FairShare(max_connections)
+        self._permits = PermitTable(max_connections, evict_idle_connection)
+        self.share = self._permits.share
         self.refused_count = 0
         # Replacing it affects only later connections.
         self.tls_context: ssl.SSLContext | None = None
@@ -69,7 +54,6 @@ class Listener:
         self.divert_connection: Callable[[socket.socket], bool] = lambda _: False
         self._tasks = asyncio.TaskGroup()
         self._create_protocol = create_protocol
-        self._evict_connection = evict_connection
         self._timeout_seconds = handshake_timeout_ms / 1000
         self._scheduler = FairScheduler(_MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_MS_PER_ITERATION)
 
@@ -83,6 +67,9 @@ class Listener:
             else:
                 async for connection in source:
                     self.adopt_connection(connection)
+
+    def count_connections(self) -> int:
+        return self.share.used + self._permits.evicted_count
 
     def adopt_connection(self, connection: socket.socket) -> None:
         """Serve a connection that was diverted. Call this during `serve`."""
@@ -111,11 +98,7 @@ class Listener:
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
 
     def _admit_connection(self, connection: socket.socket, host: str) -> None:
-        address = _group_address(host)
-        if not self.share.has_capacity(address):
-            self._evict_connection(address)
-        if self.share.try_acquire(address):
-            permit = ConnectionPermit(self.share, address)
+        if permit := self._permits.acquire_permit(_group_address(host), connection):
             self._tasks.create_task(self._open_connection(connection, self.tls_context, permit))
         else:
             self.refused_count += 1

@@ -5,8 +5,9 @@ import logging
 import socket
 import ssl
 
+from roundledger.network.connection_permits import ConnectionPermit
 from roundledger.network.link_scheduler import LinkScheduler
-from roundledger.network.listener import ConnectionPermit, Listener
+from roundledger.network.listener import Listener
 from roundledger.network.peer_connection import SMALL_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
@@ -137,6 +138,11 @@ class _ServerConnection(PeerConnection):
         self._server.connections.discard(self)
         self._permit.release()
         super().connection_lost(exc)
+
+    def _continue_handshake(self, handshake: Handshake, data: Buffer) -> None:
+        super()._continue_handshake(handshake, data)
+        if self._handshake is None:
+            self._permit.exempt_from_eviction()
 
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         self._server.start_request(self, call_id, data)

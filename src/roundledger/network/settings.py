@@ -23,7 +23,7 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The event loop's time for JSON replies that take 1 ms or more. A burst of them stalls the
     # node for this long, so it is below the election timeout.
     max_json_ms_per_second: Positive = 200
-    # The same for request bodies that take 1 ms or more to decode, which no update does.
+    # The same for decoding request bodies over 64 KiB with over 1,024 values, which no update has.
     max_decoding_ms_per_second: Positive = 100
     # The time for a TLS handshake or a first request, and the longest stall of a transfer.
     stall_timeout_ms: Positive = 30_000

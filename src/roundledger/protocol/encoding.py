@@ -7,7 +7,7 @@ from typing import Annotated, Any, TypeVar, cast
 
 import msgspec
 
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import DecodingError, truncate_message
 
 T = TypeVar("T")
 
@@ -77,7 +77,8 @@ def decode(data: Buffer, value_type: type[T]) -> T:
     try:
         return cast(T, _get_decoder(cast(Hashable, value_type)).decode(data))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise DecodingError(f"malformed {value_type.__name__}: {error}") from error
+        message = f"malformed {value_type.__name__}: {truncate_message(str(error))}"
+        raise DecodingError(message) from error
 
 
 def decode_canonical(data: Buffer, value_type: type[T]) -> T:

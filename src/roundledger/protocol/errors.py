@@ -1,5 +1,15 @@
 """The exceptions that roundledger raises for conditions that a caller can act on."""
 
+MAX_MESSAGE_CHARACTERS = 2000
+
+
+def truncate_message(message: str) -> str:
+    """Keep both ends of a message that may quote another party's input."""
+    if len(message) <= MAX_MESSAGE_CHARACTERS:
+        return message
+    end_length = (MAX_MESSAGE_CHARACTERS - len("...")) // 2
+    return f"{message[:end_length]}...{message[-end_length:]}"
+
 
 class RoundledgerError(Exception):
     """Base class. The message is complete enough to show to a user without a traceback."""

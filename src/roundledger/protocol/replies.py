@@ -4,7 +4,7 @@ from typing import ClassVar
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import RoundledgerError, truncate_message
 from roundledger.protocol.identifiers import (
     LogIndexField,
     RoundField,
@@ -67,7 +67,7 @@ class RequestError(RoundledgerError):
     def build_reply(self, position: Position) -> ErrorReply:
         return ErrorReply(
             self.code,
-            str(self),
+            truncate_message(str(self)),
             self.position or position,
             self.retry_after_ms,
             self.assignment,

@@ -37,6 +37,10 @@ connection_listener: ContextVar[Callable[[], None] | None] = ContextVar(
 # The address that the current request counts against. The nodes' own work counts as one address.
 NODE_ADDRESS = "nodes"
 caller_address: ContextVar[str] = ContextVar("caller_address", default=NODE_ADDRESS)
+# Returns whether the current task answers a client that has closed its connection.
+is_request_abandoned: ContextVar[Callable[[], bool]] = ContextVar(
+    "is_request_abandoned", default=bool
+)
 # The authenticated node that sent the current request, if a node sent it.
 caller_node_name: ContextVar[str] = ContextVar("caller_node_name", default="")
 

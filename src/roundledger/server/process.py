@@ -39,6 +39,7 @@ from roundledger.protocol.versions import FormatVersionError
 from roundledger.server import serving
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
+from roundledger.server.descriptors import DescriptorBudget
 from roundledger.server.garbage_collection import collect_garbage_periodically
 from roundledger.server.gateway.pool import GatewayPool
 from roundledger.server.health.certificate import ServerCertificate
@@ -202,6 +203,12 @@ def _build_http_server(
     parts: list[Callable[[], Coroutine[Any, Any, object]]] = [stalls.run]
     if config.role is NodeRole.REPLICA:
         add_dashboard_routes(server, context.node_urls)
+    if config.role is NodeRole.AGGREGATOR:
+        descriptors = DescriptorBudget(
+            config.index, settings.max_connections, server.listener.share, context.problems
+        )
+        descriptors.verify_limit(node.state)
+        parts.append(lambda: descriptors.follow_ledger(lambda: node.state))
     describe_overload = server.describe_overload
     if config.role is not NodeRole.REFEREE:
         pool = GatewayPool(node, context, config, server, certificate, metrics.build_page)

@@ -44,6 +44,7 @@ from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import BACKGROUND_PAUSE_MS, ChangeSignal
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import Disk
 from roundledger.training.aggregation import InitialStripeSource
@@ -72,16 +73,14 @@ class SharedComponents:
     has_all_data: Callable[[], bool]
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal = field(default_factory=ChangeSignal)
-    read_permits: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
-    )
+    read_permits: FairSemaphore = field(default_factory=lambda: FairSemaphore(MAX_CONCURRENT_READS))
     # Anyone can read old updates, and a slow archive prolongs that, so deltas have their own.
-    delta_permits: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
+    delta_permits: FairSemaphore = field(
+        default_factory=lambda: FairSemaphore(MAX_CONCURRENT_READS)
     )
     # The same for archived rounds, which must not delay a new member's copies of the others.
-    archive_permits: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
+    archive_permits: FairSemaphore = field(
+        default_factory=lambda: FairSemaphore(MAX_CONCURRENT_READS)
     )
     state_copy_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)

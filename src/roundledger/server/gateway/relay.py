@@ -4,6 +4,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from roundledger.network.fair_share import AddressQuota
 from roundledger.protocol.api.common import MAX_WAIT_MS, Read
 from roundledger.protocol.api.stripes import RangeRead
 from roundledger.protocol.encoding import decode, encode
@@ -15,23 +16,26 @@ from roundledger.server.key_limits import MAX_DELAY_MS
 from roundledger.server.shared_calls import SharedCalls
 
 TIMEOUT_MS = MAX_WAIT_MS + MAX_DELAY_MS + endpoints.CALL_TIMEOUT_MS
+MAX_SHARED_READS_PER_ADDRESS = 8
 
 
 class Relay:
     def __init__(self, transport: Transport, node_name: str) -> None:
         self._transport = transport
         self._node_name = node_name
-        self._reads: SharedCalls[tuple[Endpoint[Any, Any], Read | RangeRead], Any] = SharedCalls(
-            lambda key: self._send_request(*key)
+        # The key's last part is the address of a read that no other address shares, or empty.
+        self._reads: SharedCalls[tuple[Endpoint[Any, Any], Read | RangeRead, str], Any] = (
+            SharedCalls(lambda key: self._send_read(key[0], key[1]))
         )
+        self._running_reads = AddressQuota(MAX_SHARED_READS_PER_ADDRESS)
 
     async def relay_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         """Readers differ in `min_log_index`, and nearly every reply satisfies all of them."""
         if isinstance(request, RangeRead):
-            return await self._reads.join_call((endpoint, request))
+            return await self._join_read(endpoint, request)
         if isinstance(request, Read) and not getattr(request, "wait_ms", 0):
             try:
-                reply = await self._reads.join_call((endpoint, replace(request, min_log_index=0)))
+                reply = await self._join_read(endpoint, replace(request, min_log_index=0))
             except RequestError as error:
                 is_behind = error.position and error.position.log_index < request.min_log_index
                 if isinstance(error, UnavailableError) or not is_behind:
@@ -40,6 +44,19 @@ class Relay:
                 if reply.position.log_index >= request.min_log_index:
                     return reply
         return await self._send_request(endpoint, request)
+
+    async def _join_read(self, endpoint: Endpoint[Any, Any], request: Read | RangeRead) -> Any:
+        """A shared call queues at the node under its first address, which must have no backlog."""
+        address = caller_address.get()
+        backlog_address = "" if self._running_reads.has_capacity(address) else address
+        return await self._reads.join_call((endpoint, request, backlog_address))
+
+    async def _send_read(self, endpoint: Endpoint[Any, Any], request: Read | RangeRead) -> Any:
+        self._running_reads.charge_units(address := caller_address.get(), 1)
+        try:
+            return await self._send_request(endpoint, request)
+        finally:
+            self._running_reads.release(address)
 
     async def _send_request(
         self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT

@@ -21,6 +21,7 @@ from roundledger.server.aggregator.store.records import parse_record
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.caching import SingleFlight
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import serialize_weights
 
@@ -43,9 +44,9 @@ class DownloadHandler:
         pacer: BulkPacer,
         deriver: Deriver,
         weights: WeightsBuilder,
-        update_permits: asyncio.Semaphore,
-        delta_permits: asyncio.Semaphore,
-        archive_permits: asyncio.Semaphore,
+        update_permits: FairSemaphore,
+        delta_permits: FairSemaphore,
+        archive_permits: FairSemaphore,
     ) -> None:
         self._store = store
         self._peers = peers
@@ -141,7 +142,7 @@ class DownloadHandler:
                 return select_range(request, payload)
         raise NotFoundError(f"committed round {number} has no struck update {digest.hex()}")
 
-    def _select_permits(self, round_number: int) -> asyncio.Semaphore:
+    def _select_permits(self, round_number: int) -> FairSemaphore:
         store = self._store
         is_final = round_number <= store.ledger.state.final_round
         is_local = store.catalog.get_state(round_number) is RoundState.UNARCHIVED

@@ -11,6 +11,7 @@ from roundledger.server.aggregator.member import GroupMember
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.snapshot_files import SnapshotFile
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.storage.disk import StorageError
 
 
@@ -30,7 +31,7 @@ class OptimizerHandler:
     def __init__(self, get_member: Callable[[int], GroupMember], files: InitialStateFiles) -> None:
         self._get_member = get_member
         self._files = files
-        self._read_lock = asyncio.Lock()
+        self._read_lock = FairSemaphore()
 
     async def get_optimizer(self, request: ObjectRead) -> ByteRange:
         member = self._get_member(index := request.stripe_index)

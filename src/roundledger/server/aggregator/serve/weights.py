@@ -21,6 +21,7 @@ from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.caching import SingleFlight
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.memory import allocate_array
@@ -46,7 +47,7 @@ MAX_REBUILD_MS = 600_000
 
 class RebuildQueue:
     def __init__(self) -> None:
-        self.lock = asyncio.Lock()
+        self.lock = FairSemaphore()
         # When all earlier rebuilds would have ended if they had run at the duty cycle.
         self._budget_end_ms = 0.0
 
@@ -68,7 +69,7 @@ class RebuildPermits:
     """Anyone can ask for old weights, so the rebuilds that audits need never wait behind those."""
 
     def __init__(self) -> None:
-        self.audits = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
+        self.audits = FairSemaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
         self.history = RebuildQueue()
         # Stored weights shorten every reader's walk, so they must not wait behind those readers.
         self.files = RebuildQueue()

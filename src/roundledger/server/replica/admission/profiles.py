@@ -1,7 +1,5 @@
 """Logs and shows participants' display names and teams."""
 
-import asyncio
-
 from roundledger.ledger.profiles import check_profile_change
 from roundledger.protocol.api import admission
 from roundledger.protocol.api.common import Reply
@@ -10,6 +8,7 @@ from roundledger.protocol.inheritance import Credit
 from roundledger.protocol.profiles import RecordProfile, verify_profile_text
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.rpc import Service
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.state.applier import Applier
@@ -24,7 +23,7 @@ class ProfileService:
         self._state = applier.state
         self._writes = writes
         self._limiter = KeyLimiter(lambda: self._state.position)
-        self._permits = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
+        self._permits = FairSemaphore(MAX_CONCURRENT_CHANGES)
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(admission.CHANGE_PROFILE, self.change_profile)

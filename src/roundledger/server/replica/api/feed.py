@@ -1,7 +1,5 @@
 """Committed entries and state snapshots, for readers and for nodes that follow the ledger."""
 
-import asyncio
-
 from roundledger.planning.intervals import compute_call_spacing_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
@@ -10,6 +8,7 @@ from roundledger.protocol.checksums import CheckedReply
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.cluster import Cluster
@@ -35,7 +34,7 @@ class FeedService:
         self._state = applier.state
         self._checker = checker
         self._liveness = liveness
-        self._read_permits = asyncio.Semaphore(MAX_CONCURRENT_PUBLIC_READS)
+        self._read_permits = FairSemaphore(MAX_CONCURRENT_PUBLIC_READS)
         # By the awaited log index.
         self._polls: ParkedPolls[int] = ParkedPolls()
         # An aggregator needs one for each stripe of an upload, and each is a round of heartbeats.

@@ -1,6 +1,5 @@
 """Cosigned statements about one position of the ledger, for readers who look for a fork."""
 
-import asyncio
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import reduce
@@ -18,9 +17,10 @@ from roundledger.protocol.history import ChainLink
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, Service
 from roundledger.protocol.signatures import SigningKey
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.replica.api.cosigning import Cosigner
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.peer_api import CosignReply
+from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, CosignReply
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import LOG_READ_BYTES
 from roundledger.server.replica.state.history import HistoryStore
@@ -43,7 +43,8 @@ class LedgerNoticeService:
         self._state = applier.state
         self._history = history
         # Anyone can ask, and each read takes a worker thread that log writes need too.
-        self._read_lock = asyncio.Lock()
+        # After the timeout, the replica that asked for a cosignature has given up.
+        self._read_lock = FairSemaphore(timeout_ms=PEER_TIMEOUT_MS)
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(GET_LEDGER_NOTICE, self.get_notice)

@@ -34,6 +34,7 @@ from roundledger.protocol.orders import AddReferee, Order, RemoveData, Retire
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.server.caching import SingleFlight
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import Pacer
 from roundledger.server.referee_orders import verify_key_generation
@@ -80,7 +81,7 @@ class WriteService:
         self._final_rounds = final_rounds
         self._voided_passes = voided_passes
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
-        self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
+        self._enrollment_permits = FairSemaphore(MAX_CONCURRENT_ENROLLMENTS)
         self._enrollments: SingleFlight[Enrollment, ParticipantIndex] = SingleFlight(
             MAX_QUEUED_ENROLLMENTS
         )

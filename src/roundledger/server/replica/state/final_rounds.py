@@ -17,6 +17,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.shared_cache import SharedCache
@@ -53,7 +54,7 @@ class FinalRounds:
         self._history = history
         self._cache: SharedCache[LoadedRound] = SharedCache(CACHED_ROUND_COUNT)
         # One at a time, so that readers of old rounds cannot occupy the event loop.
-        self._load_lock = asyncio.Lock()
+        self._load_lock = FairSemaphore()
 
     async def get_round(self, round_number: int, max_unverified_ms: int = 0) -> LoadedRound:
         """`round_number` must be final on this replica."""

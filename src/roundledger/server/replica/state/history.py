@@ -19,6 +19,7 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.fair_queues import FairSemaphore
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import (
@@ -50,6 +51,7 @@ MAX_WRITE_BATCH_ROUNDS = 256
 REBUILD_BATCH_BYTES = 256 * 1024
 SCRUB_INTERVAL_MS = 2_000
 SCRUB_BATCH_ROUNDS = 32
+READ_BATCH_ROUNDS = 32
 
 logger = logging.getLogger(__name__)
 
@@ -74,7 +76,7 @@ class HistoryStore:
         self._last_lost_round = 0
         self._changes = ChangeNotifier()
         # Readers get one thread, so that they never delay the log's fsync.
-        self._read_lock = asyncio.Lock()
+        self._read_lock = FairSemaphore()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -100,6 +102,13 @@ class HistoryStore:
         return decode(record, RoundDetails)
 
     async def load_summaries(self, round_numbers: Sequence[int]) -> list[RoundSummary]:
+        """Other readers take their turns between the batches."""
+        summaries: list[RoundSummary] = []
+        for start in range(0, len(round_numbers), READ_BATCH_ROUNDS):
+            summaries += await self._load_batch(round_numbers[start : start + READ_BATCH_ROUNDS])
+        return summaries
+
+    async def _load_batch(self, round_numbers: Sequence[int]) -> list[RoundSummary]:
         unsaved = self._unsaved
         records = {number: unsaved[number].totals for number in round_numbers if number in unsaved}
         if saved_numbers := [number for number in round_numbers if number not in records]:

@@ -1,0 +1,126 @@
+"""One address's backlog in a node's queue delays neither another address nor the nodes."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+import uvloop
+
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import NODE_ADDRESS, caller_address
+from roundledger.server.caching import SingleFlight
+from roundledger.server.fair_queues import FairSemaphore
+from tests.network.support import (
+    GET_ITEM,
+    ItemRead,
+    build_request,
+    start_http,
+    wait_until,
+)
+
+
+def start_as(address, function, *arguments):
+    async def run_as_caller():
+        caller_address.set(address)
+        return await function(*arguments)
+
+    return asyncio.create_task(run_as_caller())
+
+
+async def run_pending_tasks():
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+
+class RecordingQueue:
+    def __init__(self, **options):
+        self.semaphore, self.labels = FairSemaphore(**options), []
+
+    async def take_turn(self, label):
+        async with self.semaphore:
+            self.labels.append(label)
+            await asyncio.sleep(0)
+
+
+def test_addresses_take_turns_and_the_nodes_leave_them_an_eighth():
+    async def scenario():
+        queue, addresses = RecordingQueue(), ["a"] * 4 + ["b"] + [NODE_ADDRESS] * 16
+        await asyncio.gather(*(start_as(item, queue.take_turn, item[0]) for item in addresses))
+        assert "".join(queue.labels) == "a" + "nnnnnnna" + "nnnnnnnb" + "nnaa"
+
+    asyncio.run(scenario())
+
+
+def test_cancelled_and_expired_waiters_lose_no_permit():
+    async def scenario():
+        queue = RecordingQueue(timeout_ms=60_000)
+        async with queue.semaphore:
+            tasks = [start_as("a", queue.take_turn, label) for label in range(4)]
+            await run_pending_tasks()
+            tasks[1].cancel()
+        tasks[0].cancel()  # After its grant, but before it has resumed.
+        await asyncio.wait(tasks)
+        assert queue.labels == [2, 3]
+        queue = RecordingQueue(timeout_ms=1)
+        async with queue.semaphore:
+            with pytest.raises(UnavailableError, match="timeout_ms=1"):
+                await queue.take_turn("expired")
+        await queue.take_turn("later")
+        assert queue.labels == ["later"]
+
+    asyncio.run(scenario())
+
+
+def test_nested_shared_computation_takes_the_turn_of_an_address_that_joins_it():
+    async def scenario():
+        queue, outer, inner = RecordingQueue(), SingleFlight(128), SingleFlight(128)
+
+        async def load_value(key):
+            await outer.compute(key, lambda: inner.compute(key, lambda: queue.take_turn(key)))
+
+        async with queue.semaphore:
+            tasks = [start_as("a", load_value, key) for key in range(64)]
+            await run_pending_tasks()
+            tasks += [start_as("b", load_value, 63), start_as("c", load_value, 64)]
+            await run_pending_tasks()
+        await asyncio.gather(*tasks)
+        assert queue.labels[:3] == [0, 63, 64]
+
+    asyncio.run(scenario())
+
+
+def test_addresses_that_hold_all_shared_computations_leave_one_to_a_newcomer():
+    async def scenario():
+        flights, gate = SingleFlight(8), asyncio.Event()
+        addresses = [*"aaaabbcde", *[NODE_ADDRESS] * 20, *"ae"]
+        tasks = [start_as(x, flights.compute, i, gate.wait) for i, x in enumerate(addresses)]
+        await run_pending_tasks()
+        gate.set()
+        *results, first_error, second_error = await asyncio.gather(*tasks, return_exceptions=True)
+        assert set(results) == {True}
+        assert type(first_error) is type(second_error) is UnavailableError
+
+    asyncio.run(scenario())
+
+
+def test_request_whose_client_has_disconnected_does_no_work():
+    async def scenario():
+        queue, waiting_requests = RecordingQueue(), []
+
+        async def get_item(request):
+            waiting_requests.append(request)
+            await queue.take_turn(request.item_index)
+            return request
+
+        async with start_http() as fixture:
+            fixture.service.bind(GET_ITEM, get_item)
+            async with queue.semaphore:
+                _, writer = await asyncio.open_connection("127.0.0.1", fixture.port)
+                with closing(writer):
+                    writer.write(build_request("GET", "/items/1"))
+                    await wait_until(lambda: waiting_requests)
+                await wait_until(lambda: fixture.get_metric("connections") == 0)
+            await fixture.call(GET_ITEM, ItemRead(2))
+        assert queue.labels == [2]
+
+    uvloop.run(scenario())
