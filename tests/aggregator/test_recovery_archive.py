@@ -10,6 +10,7 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.repair import recovery_copies
 from roundledger.server.aggregator.store import recovery_archive
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
+from roundledger.training.aggregation import StripeState
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from tests.aggregator.cluster import Cluster, ScriptedReplica, create_archive, run_simulated
@@ -49,8 +50,13 @@ async def check_recovery(cluster, load_initial_weights=None):
     assert await read_entries(cluster) == cluster.replica.encoded_entries
     finalization = (await archive.list_certificates(1))[0].finalization
     assert finalization.round_number == number
+
+    def find_base(index):
+        weights = load_initial_weights and load_initial_weights(index)
+        return load_initial_weights and (0, StripeState.from_weights(cluster.recipe, weights))
+
     for index, expected in enumerate(cluster.expected_states[number]):
-        state = await archive.rebuild_stripe(finalization, index, load_initial_weights)
+        state = await archive.rebuild_stripe(finalization, index, find_base)
         assert list(map(bytes, state.to_buffers())) == list(map(bytes, expected.to_buffers()))
 
 

@@ -142,3 +142,23 @@ def test_both_addressing_styles(tmp_path, monkeypatch, style, path, host):
 
     [head] = asyncio.run(send_request())
     assert head.startswith(f"get {path} ") and f"host: {host}:" in head
+
+
+def test_listing_of_a_store_without_continuation_tokens_is_complete(tmp_path):
+    async def send_page(reader, writer):
+        """ListObjects with pages of one key. It ignores `list-type`."""
+        key = "b" if b"marker=a" in await reader.readuntil(b"\r\n\r\n") else "a"
+        page = f"<Contents><Key>{key}</Key></Contents><IsTruncated>{key == 'a'}</IsTruncated>"
+        body = f"<ListBucketResult>{page.replace('True', 'true')}</ListBucketResult>"
+        head = f"HTTP/1.1 200 X\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n"
+        writer.write((head + body).encode())
+        writer.close()
+
+    async def list_keys():
+        async with await asyncio.start_server(send_page, "127.0.0.1", 0) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            archive = S3Archive(ArchiveSettings(url, "bucket", "id", "secret"), tmp_path)
+            return await archive.list_keys("")
+
+    write_file(tmp_path / "secret", b"secret", is_secret=True)
+    assert asyncio.run(list_keys()) == ["a", "b"]

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
@@ -20,7 +21,7 @@ from roundledger.protocol.orders import AmendSchedule
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.schedule import Schedule
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
+from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive, RecoveryObjects
 from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.server.config import NodeSettings
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
@@ -51,7 +52,9 @@ async def wait_for_archive(run, settings, round_number):
             await asyncio.sleep(0.2)
 
 
-def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(tmp_path):
+def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(
+    tmp_path, monkeypatch
+):
     path, backup, new = tmp_path / "run", tmp_path / "backup", tmp_path / "new"
     (tmp_path / "seaweedfs").mkdir()
     with start_seaweedfs(tmp_path / "seaweedfs") as archive:
@@ -76,6 +79,10 @@ def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(tm
             asyncio.run(wait_for_archive(Owner(path).run, archive, status["final_round"]))
         shutil.rmtree(path)
         run_json("restore", backup, new)
+        with monkeypatch.context() as patches:  # Only the backup's state precedes that round.
+            patches.setattr(RecoveryObjects, "find_state_record", AsyncMock(return_value=None))
+            run_json("restore", backup, tmp_path / "earlier", "--round", backup_round + 1)
+    assert Owner(tmp_path / "earlier").run.manifest.initial_step_count > 1
     manifest = Owner(new).run.manifest
     assert manifest.parent.round_number == status["final_round"]
     assert manifest.initial_checkpoint.compute_digest().hex() == status["final_checkpoint_digest"]
@@ -85,5 +92,9 @@ def test_archive_supplies_the_rounds_participants_and_orders_after_the_backup(tm
 
     result = run_command("restore", backup, tmp_path / "other")
     assert result.returncode == 1 and "--skip-archive" in result.stderr
-    report = run_json("restore", backup, tmp_path / "other", "--skip-archive")
+    # The first restore has left its statement, which names the archive's rounds.
+    options = "--skip-archive", "--round", backup_round
+    report = run_json("restore", backup, tmp_path / "other", *options)
+    closing = read_closing_file(tmp_path / "other" / PARENT_CLOSING_NAME).body
+    assert closing.final_round == status["final_round"]
     assert report["manifest"]["parent"]["round_number"] == backup_round

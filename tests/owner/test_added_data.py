@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from roundledger.owner.recovery import history_directory
 from roundledger.owner.setup.creation import create_run
 from roundledger.owner.setup.settings import (
     ClusterSettings,
@@ -15,6 +16,7 @@ from roundledger.owner.setup.settings import (
 )
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.orders import AmendTraining
+from roundledger.protocol.replies import UnavailableError
 from roundledger.storage.dataset_shards import open_added_dataset
 from tests.client.scenarios import SMALL_DECODER
 from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
@@ -152,6 +154,40 @@ def test_restore_does_not_drop_an_exclusion_of_a_lost_dataset(mixed, tmp_path):
     with start_cluster(path):
         addition = "data", "add", path, "--data", mixed.root / "added", "--weight", 0.5
         assert "has excluded" in run_failing(*addition)
+
+
+def test_added_dataset_that_no_source_has_is_left_out_on_request(mixed, tmp_path):
+    backup_path = shutil.copytree(mixed.root / "backup", tmp_path / "backup")
+    shutil.rmtree(*backup_path.glob("history/shards/added-*"))
+    arguments = "restore", backup_path, tmp_path / "new"
+    assert "--drop-added-data" in run_command(*arguments).stderr
+    run_json(*arguments, "--drop-added-data")
+    assert not has_text(tmp_path / "new", KEPT_TEXT[:100])
+
+
+@pytest.mark.parametrize("has_shards", [True, False])
+def test_backup_that_fails_after_an_addition_restores_its_earlier_round(
+    mixed, run_path, monkeypatch, has_shards
+):
+    async def fail_download(*_):
+        raise UnavailableError("no aggregator answers")
+
+    backup_path = shutil.copytree(mixed.root / "early-backup", run_path.with_name("backup"))
+    if not has_shards:
+        shutil.rmtree(run_path / "shards")
+    monkeypatch.setattr(history_directory, "_download_checkpoint", fail_download)
+    with start_cluster(run_path):
+        assert run_command("backup", run_path, backup_path).returncode
+    run_json(
+        "restore", backup_path, path := run_path.with_name("new"), "--round", mixed.rounds[0] - 1
+    )
+    assert has_text(path, KEPT_TEXT[:100]) == has_shards and not has_text(backup_path, DOCUMENT)
+
+
+def test_removed_document_of_which_no_source_has_hashes_refuses_the_restore(mixed, tmp_path):
+    backup_path = shutil.copytree(mixed.root / "early-backup", tmp_path / "backup")
+    refusal = run_command("restore", backup_path, tmp_path / "new", "--from", mixed.root / "export")
+    assert refusal.returncode == 1 and "--skip-exclusions" in refusal.stderr
 
 
 def check_successor(path):

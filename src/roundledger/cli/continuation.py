@@ -32,11 +32,13 @@ def continue_run(
     from roundledger.owner.directory import RunDirectory
     from roundledger.protocol.api.common import Read
     from roundledger.protocol.api.restores import GET_RESTORE
+    from roundledger.protocol.closing import ClosingReason
     from roundledger.protocol.orders import ContinueInPlace, RestoreId
-    from roundledger.storage.closing_files import CLOSING_NAME
+    from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file
 
-    if (directory / CLOSING_NAME).exists():
-        raise ConfigurationError(f"{directory / CLOSING_NAME} has closed this run for good")
+    path = directory / CLOSING_NAME
+    if path.exists() and read_closing_file(path).body.reason is ClosingReason.RESTORED:
+        raise ConfigurationError(f"{path} has closed this run for good")
     if nonce is None:
         reply = query_cluster(
             RunDirectory(directory), lambda session: session.call_replica(GET_RESTORE, Read())

@@ -11,12 +11,10 @@ from roundledger.cli.creation import report_run
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.orders import YesOption, confirm_action, print_notes, query_cluster
 from roundledger.cli.output import print_report
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.recovery.history import RecoveredHistory
-    from roundledger.owner.recovery.sources import Source
 
 
 def back_up_run(
@@ -51,7 +49,7 @@ def restore_run(
     source_paths: Annotated[
         list[Path] | None,
         typer.Option(
-            "--from", help="A backup, export, checkpoint or certificate that may be newer."
+            "--from", help="A backup, export, checkpoint, certificate or closing statement."
         ),
     ] = None,
     round_number: Annotated[
@@ -66,6 +64,18 @@ def restore_run(
     skip_exclusions: Annotated[
         bool, typer.Option("--skip-exclusions", help="Go on if a lost exclusion is unknown.")
     ] = False,
+    skip_unreadable: Annotated[
+        bool, typer.Option("--skip-unreadable", help="Go on with what each source gives.")
+    ] = False,
+    drop_added_data: Annotated[
+        bool, typer.Option("--drop-added-data", help="Go on without lost added datasets.")
+    ] = False,
+    reset_optimizer: Annotated[
+        bool, typer.Option("--reset-optimizer", help="Go on if no optimizer state survived.")
+    ] = False,
+    change_release: Annotated[
+        bool, typer.Option("--change-release", help="Accept another release of the plug-in.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -73,8 +83,7 @@ def restore_run(
 
     The successor has the same addresses, and running volunteers join it once its nodes are up.
     """
-    from tempfile import TemporaryDirectory
-
+    from roundledger.cli.recovery_sources import create_scratch_directory, open_sources
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.recovery.history import recover_history, select_round
@@ -85,6 +94,7 @@ def restore_run(
         check_settled_hosts,
         copy_archive_secrets,
     )
+    from roundledger.owner.succession.successor_draft import check_later_amendments
     from roundledger.storage.closing_files import PARENT_CLOSING_NAME
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
@@ -93,13 +103,24 @@ def restore_run(
     successor.check_unused()
     if not (draft or successor.run_file_path.exists()):
         check_settled_hosts(owner.directory, (), "Pass --draft and check cluster.machines")
-    successor.path.mkdir(parents=True, exist_ok=True)
-    # Not in the system's temporary directory, which may be too small for a checkpoint.
-    with TemporaryDirectory(prefix=".roundledger-sources-", dir=successor.path) as scratch_name:
-        sources = _open_sources(owner, source_paths or [], skip_archive, Path(scratch_name))
-        history = recover_history(owner.run, sources)
+    with create_scratch_directory(successor.path) as scratch_path:
+        opened = open_sources(
+            owner, source_paths or [], scratch_path, print_notes, skips_archive=skip_archive
+        )
+        history = recover_history(owner.run, opened.sources)
+        _check_problems(history, skip_unreadable)
         print_notes(*_describe_history(history))
-        restoration = Restoration(owner, sources, history, print_notes, skip_exclusions)
+        restoration = Restoration(
+            owner,
+            opened.sources,
+            history,
+            print_notes,
+            skips_exclusions=skip_exclusions,
+            drops_added_data=drop_added_data,
+            resets_optimizer=reset_optimizer,
+            changes_release=change_release,
+            prepare_closing=opened.hold_run,
+        )
         round_number = round_number or select_round(history)
         path = successor.run_file_path
         is_drafted = path.exists()
@@ -108,6 +129,7 @@ def restore_run(
             if is_drafted
             else restoration.build_settings(round_number)
         )
+        check_later_amendments(settings, history.state.manifest, history.state.orders)
         if draft:
             if not is_drafted:
                 write_file(path, format_run_file(settings).encode())
@@ -123,37 +145,13 @@ def restore_run(
     report_run(created, as_json)
 
 
-def _open_sources(
-    owner: Owner, paths: list[Path], skips_archive: bool, scratch_path: Path
-) -> list[Source]:
-    import asyncio
-
-    from roundledger.owner.recovery.archive_source import download_archive_source
-    from roundledger.owner.recovery.sources import open_source
-
-    directory = owner.directory
-    files = [open_source(path, owner.run) for path in (directory.path, *paths)]
-    nodes = asyncio.run(_download_nodes(owner, scratch_path))
-    archive = None if skips_archive else download_archive_source(directory, scratch_path)
-    return [*files, *filter(None, (nodes, archive))]
-
-
-async def _download_nodes(owner: Owner, scratch_path: Path) -> Source | None:
-    """Read the running copies of the nodes, or else start those in the run directory."""
-    from roundledger.harness.cluster import LocalCluster
-    from roundledger.owner.recovery.node_source import download_node_source, mark_node_copies
-
-    source = await download_node_source(owner, scratch_path, print_notes)
-    if source or not mark_node_copies(owner.directory):
-        return source
-    print_notes(f"Reading the nodes in {owner.directory.nodes_path}, which now serve only reads.")
-    try:
-        async with LocalCluster(owner.directory.path, tolerates_faults=True):
-            return await download_node_source(owner, scratch_path, print_notes)
-    except RoundledgerError as error:
+def _check_problems(history: RecoveredHistory, skips_unreadable: bool) -> None:
+    if history.problems and not skips_unreadable:
         raise ConfigurationError(
-            f"cannot read those nodes: {error}; to go on without them, move their data away"
-        ) from error
+            f"cannot read {'; nor '.join(history.problems)}. That source can have later rounds and "
+            "orders; repair it, or pass --skip-unreadable to go on without them"
+        )
+    print_notes(*(f"Not read: {text}." for text in history.problems))
 
 
 def _describe_history(history: RecoveredHistory) -> list[str]:
@@ -161,7 +159,7 @@ def _describe_history(history: RecoveredHistory) -> list[str]:
     lines = [
         f"The newest certificate is that of round {finalization.round_number}, from "
         f"{history.certificate_source_name}.",
-        f"The ledger is known up to entry {state.log_index}, from {history.ledger_source_name}. "
+        f"The ledger is known up to entry {state.log_index}, from {history.ledger.source.name}. "
         "Repeat any later order in the new run. Whoever enrolled later enrolls again by itself, "
         "unless a release up to 0.3.0 issued its invite.",
     ]
@@ -169,6 +167,11 @@ def _describe_history(history: RecoveredHistory) -> list[str]:
         lines.append(
             f"The entries up to at least {finalization.as_of.log_index} existed. An export would "
             "have them."
+        )
+    if state.final_round > finalization.round_number:
+        lines.append(
+            f"The rounds up to {state.final_round} were final too. A checkpoint of a later round "
+            "would keep it."
         )
     if history.advisories or history.withdrawals:
         lines.append(

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from roundledger.protocol.closing import ClosingStatement
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.local_files import read_record_file, write_record_file
 
@@ -17,6 +17,18 @@ CLOSING_KIND = "closing"
 
 def write_closing_file(path: Path, closing: Signed[ClosingStatement]) -> None:
     write_record_file(path, CLOSING_KIND, closing)
+
+
+def update_closing_file(path: Path, closing: Signed[ClosingStatement]) -> None:
+    """Write `closing` unless `path` has a statement that says more. A retired run's says all."""
+    if not path.exists() or _rank_closing(read_closing_file(path)) <= _rank_closing(closing):
+        write_closing_file(path, closing)
+
+
+def _rank_closing(closing: Signed[ClosingStatement]) -> tuple[bool, int, int]:
+    body = closing.body
+    notice_count = len(body.advisories) + len(body.withdrawals) + len(body.verdicts)
+    return body.reason is ClosingReason.RETIRED, body.final_round, notice_count
 
 
 def read_closing_file(path: Path) -> Signed[ClosingStatement]:

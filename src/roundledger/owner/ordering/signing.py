@@ -125,7 +125,7 @@ class Owner:
         self.directory = RunDirectory(path)
         self.run = self.directory.read_run()
         self._counters_path = self.directory.owner_path / _COUNTERS_FILE
-        key_path = self.directory.owner_path / _KEY_FILE
+        self.key_path = key_path = self.directory.owner_path / _KEY_FILE
         self._seed = read_key_file(key_path)
         self.key = SigningKey(self._seed)
         if self.key.public_key != self.run.manifest.owner_key:

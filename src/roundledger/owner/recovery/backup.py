@@ -20,8 +20,9 @@ from roundledger.owner.recovery.history_directory import (
 from roundledger.owner.takedown.sealed_fingerprints import download_records
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import MANIFEST_FILE, SERVER_IDENTITY_FILE, NodeDirectory
+from roundledger.storage.closing_files import CLOSING_NAME, read_closing_file, update_closing_file
 from roundledger.storage.disk import lock_directory
-from roundledger.storage.local_files import write_file
+from roundledger.storage.local_files import list_visible_paths, write_file
 
 
 async def write_backup(session: Session, owner: Owner, path: Path) -> HistoryReport:
@@ -30,7 +31,9 @@ async def write_backup(session: Session, owner: Owner, path: Path) -> HistoryRep
     _prepare_target(backup, history.root, owner)
     present_credential(session, owner.format_credential())  # On a full link, readers come last.
     with lock_directory(history.root):
-        _copy_run_files(owner, path)
+        copy_run_files(owner, path)
+        if (closing_path := owner.directory.path / CLOSING_NAME).exists():
+            update_closing_file(path / CLOSING_NAME, read_closing_file(closing_path))
         report = await download_history(session, history, owner.directory.shards_path)
         await download_fingerprints(session, Owner(path))
     return report
@@ -46,26 +49,31 @@ def _prepare_target(backup: RunDirectory, history_path: Path, owner: Owner) -> N
     path = backup.path
     if path.resolve().is_relative_to(owner.directory.path.resolve()):
         raise ConfigurationError(f"{path} is inside the run directory; choose another disk")
-    if path.exists() and not (path.is_dir() and (history_path.is_dir() or not any(path.iterdir()))):
+    if path.exists() and not (
+        path.is_dir() and (history_path.is_dir() or not list_visible_paths(path))
+    ):
         raise ConfigurationError(f"{path} is neither an empty directory nor a backup")
     if (path / MANIFEST_FILE).exists() and (run := backup.read_run()) != owner.run:
         raise ConfigurationError(f"{path} is a backup of run {run.run_id.hex()}")
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
 
-def _copy_run_files(owner: Owner, path: Path) -> None:
+def copy_run_files(owner: Owner, path: Path) -> None:
     with owner.lock_files():
         for name in _list_run_files(owner.directory):
             write_file(path / name, (owner.directory.path / name).read_bytes(), is_secret=True)
 
 
 def _list_run_files(directory: RunDirectory) -> list[Path]:
-    """Return the relative paths of what `restore` reads in a run directory."""
+    """Return the relative paths of what `restore` and the owner's other commands read."""
     paths = [
         directory.path / MANIFEST_FILE,
         directory.run_file_path,
         directory.urls_path,
         directory.revocations_path,
+        directory.authority_path,
+        directory.peers_path,
+        *directory.path.glob("node-orders.*"),
         directory.invite_count_path,
         *directory.owner_path.rglob("*"),
         *directory.path.glob("applied-exclusion-*.bin"),

@@ -1,7 +1,7 @@
 """A restored run keeps the lost run's dataset, with zeros in the chunks that were excluded."""
 
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +13,7 @@ from roundledger.owner.succession.carried_data import carry_datasets
 from roundledger.owner.takedown.documents import (
     has_document_records,
     iterate_document_fingerprints,
+    list_discarded_names,
     read_signed_ranges,
 )
 from roundledger.owner.takedown.fingerprints import (
@@ -20,13 +21,14 @@ from roundledger.owner.takedown.fingerprints import (
     build_fingerprints,
     read_fingerprints,
 )
-from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs, get_chunk_indexes
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.orders import AmendTraining
 from roundledger.protocol.recipe import DatasetSpec, Recipe
 from roundledger.protocol.takedowns import (
     ChunkRange,
+    contains_chunk,
     list_range_indexes,
     merge_exclusions,
     merge_ranges,
@@ -53,19 +55,55 @@ class RecoveredDataset:
     additions: Sequence[AmendTraining] = ()
 
 
-def recover_dataset(
-    state: LedgerState, sources: Sequence[Source], shards_path: Path
-) -> RecoveredDataset:
-    """Shards are written to `shards_path`. Each chunk comes from any source that has it intact."""
-    recipe, training = state.manifest.recipe, state.training_amendments
-    copies = list(_open_copies(sources, added := list_added_specs(training)))
+def _list_named_ranges(sources: Sequence[Source]) -> Iterator[ChunkRange]:
+    """Yield the exclusions that the sources show besides their ledgers."""
     owner_paths = [source.owner_path for source in sources if source.owner_path]
-    named_ranges = (
-        *merge_exclusions(state.exclusions),
-        *(item for source in sources for order in source.exclusions for item in order.ranges),
-        *(item for path in owner_paths for item in read_signed_ranges(path)),
-        *(item for copy in copies for item in copy.removed.ranges),
+    discarded_names = {name for path in owner_paths for name in list_discarded_names(path)}
+    for source in sources:
+        yield from (item for order in source.exclusions for item in order.ranges)
+        if source.owner_path:
+            yield from read_signed_ranges(source.owner_path, discarded_names)
+        # Nobody signs that list. The ledger of a genuine export has the same chunks.
+        for stored in source.datasets if source.is_trusted else ():
+            with suppress(ConfigurationError, VerificationError):
+                yield from stored.read_removed().ranges
+
+
+def list_missing_datasets(state: LedgerState, sources: Sequence[Source]) -> dict[int, int]:
+    """Return the index and the first round of each added dataset that the sources lack."""
+    ranges = merge_ranges((*merge_exclusions(state.exclusions), *_list_named_ranges(sources)))
+    copies = list(_open_added_copies(sources, list_added_specs(state.training_amendments)))
+    first_rounds = {}
+    for amendment in state.training_amendments:
+        if dataset := amendment.change.dataset:
+            try:
+                for index in get_chunk_indexes(dataset.index, dataset.spec):
+                    if not contains_chunk(ranges, index):
+                        _read_chunk(copies, index)
+            except ConfigurationError:
+                first_rounds[dataset.index] = amendment.first_round
+    return first_rounds
+
+
+def recover_dataset(
+    state: LedgerState,
+    sources: Sequence[Source],
+    shards_path: Path,
+    dropped_indexes: Collection[int] = (),
+) -> RecoveredDataset:
+    """Shards are written to `shards_path`. Each chunk comes from any source that has it intact.
+
+    The added datasets of `dropped_indexes` are left out.
+    """
+    recipe, added = state.manifest.recipe, list_added_specs(state.training_amendments)
+    training = tuple(
+        item
+        for item in state.training_amendments
+        if item.change.dataset and item.change.dataset.index not in dropped_indexes
     )
+    copies = [*_open_copies(sources), *_open_added_copies(sources, added)]
+    owner_paths = [source.owner_path for source in sources if source.owner_path]
+    named_ranges = (*merge_exclusions(state.exclusions), *_list_named_ranges(sources))
     # No ledger has accepted an exclusion of the model's files.
     spec = recipe.dataset
     limit = min([count_chunks(spec), *(item.offset // spec.chunk_bytes for item in recipe.files)])
@@ -89,7 +127,7 @@ def recover_dataset(
     return RecoveredDataset(spec, text, ranges, fingerprints, additions)
 
 
-def _open_copies(sources: Sequence[Source], added: AddedSpecs) -> Iterator[Dataset]:
+def _open_copies(sources: Sequence[Source]) -> Iterator[Dataset]:
     """A text is verified as a whole, and held in memory, so the first intact one suffices."""
     removed_ranges: set[tuple[ChunkRange, ...]] = set()
     for stored in (item for source in sources for item in source.datasets):
@@ -98,9 +136,12 @@ def _open_copies(sources: Sequence[Source], added: AddedSpecs) -> Iterator[Datas
             if stored.recipe.shards or ranges not in removed_ranges:
                 yield stored.open_dataset()
                 removed_ranges.add(ranges)
-        if added:
-            parts = [open_added_dataset(stored.shards_path, spec) for spec in added]
-            yield JoinedDataset([PartialDataset(stored.recipe.dataset), *parts])
+
+
+def _open_added_copies(sources: Sequence[Source], added: AddedSpecs) -> Iterator[Dataset]:
+    for stored in (item for source in sources for item in source.datasets if added):
+        parts = [open_added_dataset(stored.shards_path, spec) for spec in added]
+        yield JoinedDataset([PartialDataset(stored.recipe.dataset), *parts])
 
 
 def _iterate_parts(
@@ -147,20 +188,21 @@ def _collect_fingerprints(
 
 def list_unmatched_datasets(state: LedgerState, sources: Sequence[Source]) -> list[int]:
     """Return the added datasets with excluded chunks of which no source has the bytes or hashes."""
-    added_count = len(list_added_specs(state.training_amendments))
-    first_index = max(
-        (added_count + 1) * DATASET_STRIDE_CHUNKS, count_chunks(state.manifest.recipe.dataset)
-    )
+    first_index = max(DATASET_STRIDE_CHUNKS, count_chunks(state.manifest.recipe.dataset))
+    copies = list(_open_added_copies(sources, list_added_specs(state.training_amendments)))
     owner_paths = [source.owner_path for source in sources if source.owner_path]
-    ranges = (
-        *(item for source in sources for order in source.exclusions for item in order.ranges),
-        *(item for path in owner_paths for item in read_signed_ranges(path)),
-    )
+
+    def has_bytes(chunk_range: ChunkRange) -> bool:
+        with suppress(ConfigurationError):
+            return all(_read_chunk(copies, index) for index in list_range_indexes([chunk_range]))
+        return False
+
     return sorted(
         {
             item.start // DATASET_STRIDE_CHUNKS
-            for item in ranges
+            for item in (*merge_exclusions(state.exclusions), *_list_named_ranges(sources))
             if item.start >= first_index
             and not any(has_document_records(path, [item]) for path in owner_paths)
+            and not has_bytes(item)
         }
     )

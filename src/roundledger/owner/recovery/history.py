@@ -1,8 +1,9 @@
 """Combines the sources into the latest known state of a lost run."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
+from typing import NamedTuple
 
 from roundledger.ledger.certification import (
     list_key_replacements,
@@ -10,84 +11,122 @@ from roundledger.ledger.certification import (
     list_voiding_convictions,
     list_withdrawals,
 )
+from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.state import LedgerState, create_state
 from roundledger.ledger.takedowns import list_requested_rechecks
+from roundledger.owner.recovery.ledger_copies import LedgerCopy, select_ledger
 from roundledger.owner.recovery.sources import Source
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.checkpoints import Checkpoint
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.entries import Enroll, extend_chain
+from roundledger.protocol.entries import Enroll
 from roundledger.protocol.errors import ConfigurationError, ForkError
-from roundledger.protocol.history import Advisory, ChainLink
+from roundledger.protocol.history import Advisory, Conviction, FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.related_runs import KeyVerdict
 from roundledger.protocol.signatures import verify_signature
+from roundledger.server.aggregator.store.recovery_archive import RoundCheckpoint
 from roundledger.verify.evidence.certificates import VerifiedCertificate
 from roundledger.verify.replaying.ledger_scan import scan_ledger
-
-
-@dataclass(frozen=True)
-class _LedgerCopy:
-    source: Source
-    # Those of the certificates' links that its hash chain contains.
-    links: frozenset[ChainLink]
-    # Restored replicas append empty entries, which the lost ledger did not have.
-    command_count: int
-
-    @property
-    def rank(self) -> tuple[int, int]:
-        return max((link.log_index for link in self.links), default=0), self.command_count
 
 
 @dataclass
 class RecoveredHistory:
     # After the last surviving entry.
     state: LedgerState
-    ledger_source_name: str
-    # The newest one, and its source.
-    certificate: VerifiedCertificate
+    ledger: LedgerCopy
+    # Those of all sources, the newest first, and the source of that one.
+    certificates: Sequence[VerifiedCertificate]
     certificate_source_name: str
-    # Whether the surviving ledger ends before that certificate.
-    has_gap: bool
     # By the log index of their entries.
     enrollments: dict[int, Enrollment] = field(default_factory=dict)
+    # See `ClosingStatement` for the next five.
     advisories: list[Advisory] = field(default_factory=list)
     withdrawals: list[Withdraw] = field(default_factory=list)
-    # See `ClosingStatement`.
+    convictions: list[Conviction] = field(default_factory=list)
+    verdicts: list[KeyVerdict] = field(default_factory=list)
     fully_verified_round: int = 0
+    # Each names a source that could not be read in full, and the cause.
+    problems: list[str] = field(default_factory=list)
+
+    @property
+    def certificate(self) -> VerifiedCertificate:
+        return self.certificates[0]
+
+    @property
+    def has_gap(self) -> bool:
+        """Whether the surviving ledger ends before the newest certificate."""
+        return self.certificate.finalization.as_of not in self.ledger.links
+
+
+class RoundDescription(NamedTuple):
+    target: RoundCheckpoint
+    # As in `ParentLink`.
+    unaudited_count: int
 
 
 def recover_history(run: Run, sources: Sequence[Source]) -> RecoveredHistory:
     """Raise `ForkError` if the sources contradict each other."""
     named = [(item, source.name) for source in sources for item in source.list_certificates()]
+    named.sort(key=lambda item: _rank_finalization(item[0].finalization), reverse=True)
     finalizations = [item.finalization for item, _ in named]
-    links = {item.as_of for item in finalizations}
-    copies = [_inspect_ledger(run, source, links) for source in sources]
-    if not (copies := [item for item in copies if item.links]):
+    ledger = select_ledger(run, sources, {item.as_of for item in finalizations})
+    problems = [text for source in sources for text in _list_problems(source, ledger)]
+    if ledger is None:
         raise ConfigurationError(
-            "no source has the run's ledger up to a final round: pass a backup or an export with "
+            "".join(f"cannot read {text}. " for text in problems)
+            + "no source has the run's ledger up to a final round: pass a backup or an export with "
             "--from, or start a copy of the nodes with `roundledger up` and repeat the command"
         )
-    ledger = max(copies, key=lambda item: item.rank)
-    certificate, source_name = max(named, key=lambda item: _rank_finalization(item[0].finalization))
-    has_gap = certificate.finalization.as_of not in ledger.links
     history = RecoveredHistory(
-        create_state(run), ledger.source.name, certificate, source_name, has_gap
+        create_state(run), ledger, [item for item, _ in named], named[0][1], problems=problems
     )
-    _replay_ledger(history, ledger.source, finalizations)
+    _replay_ledger(history, finalizations)
     for item, name in named:
         _check_replica_keys(history.state, ledger, item.finalization, name)
     state = history.state
     for order in state.orders:  # Nobody has cosigned the entries after the last certificate.
         verify_signature(run.run_id, order, run.manifest.owner_key)
-    advisories = chain(state.advisories, *(item.advisories for item in finalizations))
-    withdrawals = chain(list_withdrawals(state), *(item.withdrawals for item in finalizations))
-    history.advisories = list(dict.fromkeys(advisories))
+    closings = [item for source in sources for item in source.list_closings()]
+    statements: list[Finalization | ClosingStatement] = [*closings, *finalizations]
+    advisories = chain(state.advisories, *(item.advisories for item in statements))
+    withdrawals = chain(list_withdrawals(state), *(item.withdrawals for item in statements))
+    history.advisories = sorted(dict.fromkeys(advisories), key=lambda item: item.log_index)
     history.withdrawals = list(dict.fromkeys(withdrawals))
-    history.fully_verified_round = _find_fully_verified_round(history, ledger.source)
-    if disputed_round := find_disputed_round(state, certificate.finalization.round_number):
-        history.fully_verified_round = min(history.fully_verified_round, disputed_round - 1)
+    _merge_verdicts(history, closings)
+    history.fully_verified_round = _find_fully_verified_round(history, closings)
     return history
+
+
+def _list_problems(source: Source, ledger: LedgerCopy | None) -> Iterator[str]:
+    yield from (f"{source.name}: {text}" for text in source.problems)
+    if not (link := source.ledger_link) or (ledger and link in ledger.links):
+        return
+    # A copy of the nodes can have certified entries that the run itself discarded.
+    if not (source.is_trusted and ledger and ledger.certified_index > link.log_index):
+        yield (
+            f"{source.name}: its ledger is damaged or forged, because the hash chain does not "
+            f"lead to its certificate at log_index={link.log_index}"
+        )
+
+
+def _merge_verdicts(history: RecoveredHistory, closings: Sequence[ClosingStatement]) -> None:
+    """Of two versions of a verdict, the later one has a false pass, a pardon or no probation."""
+    state = history.state
+    listed = chain(*(item.convictions for item in closings))
+    later = sorted((i for i in listed if i.log_index > state.log_index), key=lambda i: i.log_index)
+    convictions = state.convictions | {item.participant_index: item for item in later}
+    history.convictions = list(convictions.values())
+    verdicts: dict[object, KeyVerdict] = {}
+    for item in chain(list_verdicts(state), *(item.verdicts for item in closings)):
+        verdicts[item.verdict_id] = max(
+            verdicts.get(item.verdict_id, item),
+            item,
+            key=lambda i: (i.has_false_pass, i.is_pardoned, not i.is_on_probation),
+        )
+    history.verdicts = list(verdicts.values())
 
 
 def find_disputed_round(state: LedgerState, last_round: int) -> int | None:
@@ -102,6 +141,12 @@ def find_disputed_round(state: LedgerState, last_round: int) -> int | None:
 def select_round(history: RecoveredHistory) -> int:
     """Return the round that the successor continues unless the owner names one."""
     last_round = history.certificate.finalization.round_number
+    if history.state.final_round > last_round and history.ledger.source.certifies_ledger:
+        raise ConfigurationError(
+            f"the ledger from {history.ledger.source.name} has {history.state.final_round} final "
+            f"rounds, but no source has a certificate after round {last_round}. Pass a later "
+            f"checkpoint with --from, or --round {last_round} to give up the later rounds"
+        )
     if not (disputed_round := find_disputed_round(history.state, last_round)):
         return last_round
     indexes = sorted(
@@ -120,23 +165,38 @@ def select_round(history: RecoveredHistory) -> int:
     )
 
 
+def describe_round(history: RecoveredHistory, round_number: int) -> RoundDescription:
+    """Raise unless a certificate names the round, or the ledger up to a certificate has it."""
+    for certificate in history.certificates:
+        if (finalization := certificate.finalization).round_number == round_number:
+            target = RoundCheckpoint(finalization.round_number, finalization.checkpoint)
+            return RoundDescription(target, certificate.unaudited_count)
+    state, voided_count = history.state, 0
+    if round_number < history.certificate.finalization.round_number:
+        for final in _iterate_final_rounds(history):
+            number, parent = final.commit.round_number, state.manifest.parent
+            voided_count += len(list_voided_contributions(state, number, final.contributions))
+            if number == round_number:
+                count = final.lineage_contribution_count - final.lineage_reexecuted_count
+                count += voided_count + (parent.unaudited_count if parent else 0)
+                target = RoundCheckpoint(number, state.build_checkpoint(final.commit))
+                return RoundDescription(target, count)
+    raise ConfigurationError(
+        f"no source has a certificate of round {round_number}, or the ledger from that round to a "
+        "certificate; pass a checkpoint of that round or a later export with --from"
+    )
+
+
+def _iterate_final_rounds(history: RecoveredHistory) -> Iterator[FinalRound]:
+    entries = scan_ledger(create_state(history.certificate.run), history.ledger.iterate_entries())
+    return filter(None, (item.outcome.final_round for item in entries))
+
+
 def _rank_finalization(finalization: Finalization) -> tuple[int, int]:
     return finalization.round_number, finalization.as_of.log_index
 
 
-def _inspect_ledger(run: Run, source: Source, links: set[ChainLink]) -> _LedgerCopy:
-    digest, command_count, found = run.run_id, 0, set[ChainLink]()
-    for log_index, entry in enumerate(source.iterate_entries(), 1):
-        digest = extend_chain(digest, entry)
-        command_count += bool(entry)
-        if (link := ChainLink(log_index, digest)) in links:
-            found.add(link)
-    return _LedgerCopy(source, frozenset(found), command_count)
-
-
-def _replay_ledger(
-    history: RecoveredHistory, source: Source, finalizations: Sequence[Finalization]
-) -> None:
+def _replay_ledger(history: RecoveredHistory, finalizations: Sequence[Finalization]) -> None:
     checkpoints: dict[int, Checkpoint] = {}
 
     def check_checkpoint(round_number: int, checkpoint: Checkpoint) -> None:
@@ -148,7 +208,7 @@ def _replay_ledger(
 
     for finalization in finalizations:
         check_checkpoint(finalization.round_number, finalization.checkpoint)
-    for item in scan_ledger(history.state, source.iterate_entries()):
+    for item in scan_ledger(history.state, history.ledger.iterate_entries()):
         if isinstance(command := item.effective_command, Enroll):
             history.enrollments[item.state.log_index] = command.enrollment
         if (final := item.outcome.final_round) and final.commit.round_number in checkpoints:
@@ -158,7 +218,7 @@ def _replay_ledger(
 
 
 def _check_replica_keys(
-    state: LedgerState, ledger: _LedgerCopy, finalization: Finalization, source_name: str
+    state: LedgerState, ledger: LedgerCopy, finalization: Finalization, source_name: str
 ) -> None:
     """Whoever holds the keys that the owner has replaced can sign any certificate without them."""
     count = len(list_key_replacements(state))
@@ -172,15 +232,21 @@ def _check_replica_keys(
         )
 
 
-def _find_fully_verified_round(history: RecoveredHistory, source: Source) -> int:
+def _find_fully_verified_round(
+    history: RecoveredHistory, closings: Sequence[ClosingStatement]
+) -> int:
     state, finalization = history.state, history.certificate.finalization
+    current = [item for item in closings if item.certificate.finalization == finalization]
+    for closing in current:
+        if closing.reason is ClosingReason.RETIRED:  # Its ledger was complete.
+            return closing.fully_verified_round
+    limits = [finalization.round_number, *(item.fully_verified_round for item in current)]
+    if disputed_round := find_disputed_round(state, finalization.round_number):
+        limits.append(disputed_round - 1)
     if history.has_gap:  # A lost conviction may have voided any pass that the ledger shows.
-        return 0 if finalization.unaudited_count else finalization.round_number
-    last_round = min(history.fully_verified_round, finalization.round_number)
-    if list_voiding_convictions(state):
-        for item in scan_ledger(create_state(history.certificate.run), source.iterate_entries()):
-            if (final := item.outcome.final_round) and list_voided_contributions(
-                state, final.commit.round_number, final.contributions
-            ):
-                return min(last_round, final.commit.round_number - 1)
-    return last_round
+        return 0 if finalization.unaudited_count else min(limits)
+    for final in _iterate_final_rounds(history) if list_voiding_convictions(state) else ():
+        if list_voided_contributions(state, final.commit.round_number, final.contributions):
+            limits.append(final.commit.round_number - 1)
+            break
+    return min(history.fully_verified_round, *limits)

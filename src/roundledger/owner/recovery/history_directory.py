@@ -2,18 +2,28 @@
 
 import asyncio
 import shutil
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain, islice
 from pathlib import Path
 
 from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
+from roundledger.ledger.state import create_state
+from roundledger.owner.ordering.orders import fetch_orders
+from roundledger.owner.recovery.optimizer_states import OptimizerDownloader
+from roundledger.protocol.amendments import list_added_specs
+from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
-from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.errors import ConfigurationError, ForkError, VerificationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import AmendSchedule
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.schedule import Schedule
+from roundledger.storage.dataset_shards import open_added_dataset
 from roundledger.storage.local_files import write_file
 from roundledger.training.aggregation import (
     StripeState,
@@ -21,7 +31,7 @@ from roundledger.training.aggregation import (
     deserialize_weights,
 )
 from roundledger.training.layout import get_weights_bytes
-from roundledger.verify.downloads import fetch_optimizer_state, fetch_verified_certificate
+from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.evidence.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.evidence.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.exporting.export import export_dataset
@@ -31,8 +41,9 @@ from roundledger.verify.exporting.export_ledger import (
     suppress_damage,
     truncate_ledger,
 )
+from roundledger.verify.replaying.ledger_scan import scan_ledger
 
-# Aggregators drop a final round's optimizer state once the next round is final.
+# Aggregators drop the states of a round and of its predecessors once later rounds are final.
 MAX_OPTIMIZER_ATTEMPTS = 5
 
 
@@ -101,20 +112,25 @@ class HistoryReport:
     optimizer_round: int | None
 
 
-def iterate_stored_entries(directory: ExportDirectory) -> Iterator[bytes]:
-    """Yield the unverified ledger up to its first missing or damaged segment."""
-    first_index = 1
+def iterate_stored_entries(directory: ExportDirectory, first_index: int = 1) -> Iterator[bytes]:
+    """Yield the unverified ledger from `first_index` up to a missing or damaged segment."""
+    starts = (int(path.stem) for path in directory.list_segment_paths())
+    start = max((index for index in starts if index <= first_index), default=first_index)
     with suppress_damage():
         while True:
-            yield from (entries := directory.read_segment(first_index))
-            first_index += len(entries)
+            entries = directory.read_segment(start)
+            yield from entries[max(0, first_index - start) :]
+            start += len(entries)
 
 
 async def download_history(
     session: Session, directory: HistoryDirectory, shards_path: Path
 ) -> HistoryReport:
-    """Bring `directory` up to date. `shards_path` can spare the download of the shards."""
-    run = directory.run
+    """Bring `directory` up to date. `shards_path` can spare the download of the shards.
+
+    Objects precede the entries that name them, and deletions come last, so a failure at any point
+    leaves what `directory` restored before.
+    """
     if not (await Reader(session).fetch_status()).final_round:
         raise ConfigurationError(
             "the run has no final round yet, so no successor can start from it (`roundledger "
@@ -122,13 +138,13 @@ async def download_history(
         )
     certificate = None
     try:
+        takedowns = await Reader(session).fetch_takedowns()
+        await asyncio.to_thread(_copy_shards, shards_path, directory, takedowns)
         certificate = await _download_checkpoint(session, directory)
+        takedowns = await Reader(session).fetch_takedowns()
+        await export_dataset(session, directory, takedowns.removed, takedowns.training)
     finally:  # A run that has lost a group of aggregators still has its ledger.
         log_index = await _update_ledger(session, directory, certificate)
-    if run.manifest.recipe.shards:
-        await asyncio.to_thread(_copy_shards, shards_path, directory.stored_dataset.shards_path)
-    takedowns = await Reader(session).fetch_takedowns()
-    await export_dataset(session, directory, takedowns.removed, takedowns.training)
     optimizer_round = await asyncio.to_thread(_delete_old_checkpoints, directory)
     return HistoryReport(certificate.finalization.round_number, log_index, optimizer_round)
 
@@ -149,9 +165,24 @@ async def _download_checkpoint(
     session: Session, directory: HistoryDirectory
 ) -> VerifiedCertificate:
     run, failed_rounds = directory.run, set[int]()
-    downloader = Downloader(session, run.manifest)
+    downloader, state = Downloader(session, run.manifest), create_state(run)
+
+    async def fetch_schedules(round_number: int) -> Sequence[Schedule]:
+        """Only the ledger tells from which round an amendment applies."""
+        if state.final_round < round_number and any(
+            isinstance(item.body.action, AmendSchedule) for item in await fetch_orders(session, run)
+        ):
+            link = held.finalization.as_of if held else None
+            await download_ledger(session, directory, link, finalization.as_of)
+            entries = iterate_stored_entries(directory, state.log_index + 1)
+            entry_count = finalization.as_of.log_index - state.log_index
+            await asyncio.to_thread(deque, scan_ledger(state, islice(entries, entry_count)), 0)
+        return state.list_schedules(round_number)
+
+    directory.root.mkdir(parents=True, exist_ok=True)
+    optimizers = OptimizerDownloader(downloader, fetch_schedules, directory.root)
     while True:
-        _, certificate = await _fetch_later_certificate(session, directory)
+        held, certificate = await _fetch_later_certificate(session, directory)
         finalization = certificate.finalization
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
         files = directory.get_checkpoint(round_number)
@@ -159,7 +190,7 @@ async def _download_checkpoint(
             break
         with suppress(NotFoundError):
             for index in range(run.manifest.recipe.stripe_count):
-                data = await fetch_optimizer_state(downloader, index, round_number, checkpoint)
+                data = await optimizers.fetch_state(finalization, index)
                 await asyncio.to_thread(write_file, files.get_optimizer_path(index), data)
             break
         failed_rounds.add(round_number)
@@ -179,29 +210,54 @@ async def _update_ledger(
     held, latest = await _fetch_later_certificate(session, directory)
     # With a certificate beyond its weights, a backup could not be restored without `--round`.
     certificate = weights_certificate or latest
-    as_of = certificate.finalization.as_of
+    as_of, last_index = certificate.finalization.as_of, session.position.log_index
     await download_ledger(session, directory, held.finalization.as_of if held else None, as_of)
-    segments: dict[int, tuple[bytes, ...]] = {}
-    log_index, last_index = as_of.log_index, session.position.log_index
+    pages: list[Sequence[bytes]] = []
+    log_index = as_of.log_index
     while log_index < last_index:
         request = EntriesRead(log_index + 1, min_log_index=last_index)
-        if not (entries := (await session.call_replica(READ_ENTRIES, request)).entries):
+        if not (page := (await session.call_replica(READ_ENTRIES, request)).entries):
             raise VerificationError(f"the server lacks log_index={log_index + 1}")
-        segments[log_index + 1] = entries
-        log_index += len(entries)
-    await asyncio.to_thread(truncate_ledger, directory, as_of.log_index)
-    for first_index, entries in segments.items():
-        await asyncio.to_thread(directory.write_segment, first_index, entries)
+        pages.append(page)
+        log_index += len(page)
+    log_index = await asyncio.to_thread(_append_entries, directory, as_of.log_index, pages)
     write_proof_file(directory.certificate_path, CertificateEvidence(certificate.certificate))
     return log_index
 
 
-def _copy_shards(source_path: Path, target_path: Path) -> None:
+def _append_entries(
+    directory: HistoryDirectory, base_index: int, pages: Sequence[Sequence[bytes]]
+) -> int:
+    """Store `pages` after `base_index`, and return the last index. No stored command is lost."""
+    stored = list(iterate_stored_entries(directory, base_index + 1))
+    pairs = enumerate(zip(stored, chain(*pages), strict=False))
+    kept_count = next((offset for offset, (old, new) in pairs if old != new), len(stored))
+    if any(stored[kept_count:]):
+        raise ForkError(
+            f"the server's ledger is a fork: it differs from that in {directory.root} at "
+            f"log_index={base_index + kept_count + 1}; keep that backup, and use another directory"
+        )
+    truncate_ledger(directory, last_index := base_index + kept_count)
+    for page in pages:
+        if new_entries := page[last_index - base_index :]:
+            directory.write_segment(last_index + 1, new_entries)
+            last_index += len(new_entries)
+        base_index += len(page)
+    return last_index
+
+
+def _copy_shards(source_path: Path, directory: HistoryDirectory, takedowns: Takedowns) -> None:
     """`export_dataset` then verifies the copies. Hard links would share later damage."""
-    target_path.mkdir(exist_ok=True)
-    for path in source_path.glob("shard-*.bin"):
-        if not (target_path / path.name).exists():
-            write_file(target_path / path.name, path.read_bytes())
+    stored = directory.stored_dataset
+    pairs = [(source_path, stored.shards_path)] if stored.recipe.shards else []
+    for spec in list_added_specs(takedowns.training):
+        source, target = (open_added_dataset(i, spec) for i in (source_path, stored.shards_path))
+        pairs.append((source.directory, target.directory))
+    for source_directory, target_directory in pairs:
+        target_directory.mkdir(parents=True, exist_ok=True)
+        for path in source_directory.glob("shard-*.bin"):
+            if not (target_directory / path.name).exists():
+                write_file(target_directory / path.name, path.read_bytes())
 
 
 def _delete_old_checkpoints(directory: HistoryDirectory) -> int | None:

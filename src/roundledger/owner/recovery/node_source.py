@@ -9,82 +9,101 @@ from roundledger.client.calls.session import Session
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.orders import present_credential
 from roundledger.owner.ordering.signing import Owner
-from roundledger.owner.recovery.backup import download_fingerprints
-from roundledger.owner.recovery.history_directory import (
-    HistoryDirectory,
-    download_history,
-)
+from roundledger.owner.recovery.backup import copy_run_files, download_fingerprints
+from roundledger.owner.recovery.history_directory import download_history, open_history
 from roundledger.owner.recovery.sources import Source, open_history_source, verify_own_certificate
 from roundledger.owner.requests import open_session
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.api.restores import GET_RESTORE, RestoreReply
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import RequestError, UnavailableError, WrongNodeError
-from roundledger.server.ledger_identity.markers import mark_copied_directory
-from roundledger.storage.disk import FileDisk, lock_directory
+from roundledger.protocol.rpc import Endpoint, ReplyT
 
 # An overloaded run must not be taken for a lost one.
 REPLICA_TIMEOUT_MS = 15_000
-_ALIVE_MESSAGE = (
-    "the run's replicas still answer, and can finalize further rounds; use "
-    "`roundledger hand-over`, or run `roundledger backup` and then stop them"
-)
 
 
-def mark_node_copies(directory: RunDirectory) -> bool:
-    """Make the stopped nodes in `directory` serve only reads. Return whether it has their data."""
-    nodes = list(map(directory.get_node_directory, directory.read_urls().urls))
-    if not all(node.config_path.exists() for node in nodes):
-        return False
-    names = directory.list_replica_names()
-    replicas = map(directory.get_node_directory, names)
-    # An absolute path can be that of another run on this machine.
-    paths = [node.path / node.read_config().data_directory for node in replicas]
-    paths = [path for path in paths if path.is_relative_to(directory.path) and path.is_dir()]
-    if 2 * len(paths) <= len(names):
-        return False
-    for path in paths:
-        with lock_directory(path):
-            mark_copied_directory(FileDisk(path))
-    return True
+async def _call_replicas(
+    session: Session, endpoint: Endpoint[Read, ReplyT]
+) -> dict[str, ReplyT | RequestError]:
+    """Return the reply or the error reply of each replica of this run that answers."""
+    replies: dict[str, ReplyT | RequestError] = {}
 
-
-async def _ask_replicas(session: Session) -> list[RestoreReply]:
-    """Return the replies of those that answer. Raise if they may finalize further rounds."""
-
-    async def ask_replica(name: str) -> RestoreReply | None:
+    async def call_replica(name: str) -> None:
         try:
-            return await session.transport.call(
-                name, GET_RESTORE, Read(), timeout_ms=REPLICA_TIMEOUT_MS
+            replies[name] = await session.transport.call(
+                name, endpoint, Read(), timeout_ms=REPLICA_TIMEOUT_MS
             )
-        except (UnavailableError, WrongNodeError):
-            return None
+        except WrongNodeError:
+            pass
         except RequestError as error:
-            raise ConfigurationError(f"{_ALIVE_MESSAGE}. {name} says: {error}") from error
+            # Only a node's own reply has a position.
+            if error.position or not isinstance(error, UnavailableError):
+                replies[name] = error
 
-    replies = list(filter(None, await asyncio.gather(*map(ask_replica, session.replica_names))))
-    if replies and not any(item.nonce is not None or item.is_contradicted for item in replies):
-        raise ConfigurationError(_ALIVE_MESSAGE)
+    await asyncio.gather(*map(call_replica, session.replica_names))
     return replies
 
 
+async def _ask_replicas(session: Session) -> list[RestoreReply]:
+    """Return the replies of held replicas. Raise if any replica answers, and none is held."""
+    statuses, restores = await asyncio.gather(
+        _call_replicas(session, GET_STATUS), _call_replicas(session, GET_RESTORE)
+    )
+    replies = [item for item in restores.values() if isinstance(item, RestoreReply)]
+    names = ", ".join(sorted(statuses.keys() | restores.keys()))
+    if not names or any(item.nonce is not None or item.is_contradicted for item in replies):
+        return replies
+    if replies:
+        raise ConfigurationError(
+            "the run's replicas still answer, and can finalize further rounds; use "
+            "`roundledger hand-over`, or run `roundledger backup` and then stop them"
+        )
+    final_round = max(
+        (i.final_round for i in statuses.values() if isinstance(i, Status)), default=0
+    )
+    raise ConfigurationError(
+        f"the replicas {names} still answer, with at least {final_round} final rounds, and the run "
+        "may go on once they have a quorum. Start the other replicas, or run `roundledger "
+        "declare-lost` for those that are gone. If that is impossible, stop them, copy the nodes' "
+        "directories to nodes/ of the run directory, and repeat the command"
+    )
+
+
+async def check_lost_run(directory: RunDirectory) -> None:
+    """Raise if the run is alive."""
+    async with open_session(directory) as session:
+        await _ask_replicas(session)
+
+
 async def download_node_source(
-    owner: Owner, scratch_path: Path, report_note: Callable[[str], None]
+    directory: RunDirectory, name: str, scratch_path: Path, report_note: Callable[[str], None]
 ) -> Source | None:
-    """Return None if no replica answers, and raise if the run is alive."""
-    directory, run, name = owner.directory, owner.run, "the restored nodes"
+    """Write a backup to `scratch_path`. Return None if no replica answers, and raise if alive."""
+    run, problems = directory.read_run(), list[str]()
     async with open_session(directory) as session:
         if not (replies := await _ask_replicas(session)):
             return None
+        owner = Owner(directory.path)
         present_credential(session, owner.format_credential())
-        history = HistoryDirectory(scratch_path / "nodes", run)
+        history = open_history(scratch_path, run)
+        copy_run_files(owner, scratch_path)
         try:
             await download_history(session, history, directory.shards_path)
-            await download_fingerprints(session, owner)
+            await download_fingerprints(session, Owner(scratch_path))
         except RequestError as error:
-            report_note(f"Not read completely: {name}: {error}")
+            # A missing object causes its own refusal, but only the ledger shows what is missing.
+            if history.certificate_path.exists():
+                report_note(f"Not read completely: {name}: {error}")
+            else:
+                problems.append(str(error))
         replies += await _ask_replicas(session)
     source = open_history_source(name, history)
     presented = filter(None, (reply.certificate for reply in replies))
-    certificates = [*source.certificates, *(verify_own_certificate(c, run) for c in presented)]
-    return replace(source, certificates=certificates)
+    return replace(
+        source,
+        certificates=[*source.certificates, *(verify_own_certificate(c, run) for c in presented)],
+        owner_path=RunDirectory(scratch_path).owner_path,
+        problems=problems,
+    )

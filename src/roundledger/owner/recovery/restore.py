@@ -15,11 +15,11 @@ from urllib.parse import urlsplit
 from msgspec.structs import replace
 
 from roundledger.ledger.related_runs.ancestors import MAX_ANCESTOR_COUNT
-from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.dataset import (
     RecoveredDataset,
+    list_missing_datasets,
     list_unmatched_datasets,
     recover_dataset,
 )
@@ -38,10 +38,11 @@ from roundledger.owner.takedown.documents import list_unconfirmed_records
 from roundledger.owner.takedown.fingerprints import save_fingerprints
 from roundledger.owner.takedown.planner import build_exclusion
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError
-from roundledger.protocol.inheritance import Credit, Inheritance
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Manifest, ManifestExtensions, Run
 from roundledger.protocol.orders import Action, Pause
+from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
@@ -52,12 +53,16 @@ from roundledger.storage.closing_files import (
     ANCESTOR_CLOSING_FORMAT,
     CLOSING_NAME,
     PARENT_CLOSING_NAME,
+    update_closing_file,
     write_closing_file,
 )
 from roundledger.storage.disk import lock_directory
+from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.storage.local_files import write_file
 from roundledger.training.device_test import has_same_device_test
-from roundledger.training.registry import find_program_class, load_program
+from roundledger.training.registry import find_program_class, is_built_in, load_program
+
+_UNUSED_PROBATION_STATUSES = ProbationStatus.AVAILABLE, ProbationStatus.PENDING
 
 
 @dataclass(frozen=True)
@@ -70,6 +75,13 @@ class Restoration:
     report_note: Callable[[str], None] = lambda note: None
     # Go on although a source counts exclusion orders that no source holds.
     skips_exclusions: bool = False
+    # Go on without the added datasets, or the optimizer state, that no source holds.
+    drops_added_data: bool = False
+    resets_optimizer: bool = False
+    # Sign the installed release of a plug-in although the lost run had another.
+    changes_release: bool = False
+    # Called once nothing but its own error can refuse the restore.
+    prepare_closing: Callable[[], None] = lambda: None
 
     def build_settings(self, round_number: int) -> RunSettings:
         """Return the lost run's terms, on its own machines and ports, after `round_number`."""
@@ -101,23 +113,31 @@ class Restoration:
     def create_successor(self, path: Path, settings: RunSettings, round_number: int) -> Owner:
         """Create the run in `path`, and write the lost run's closing statement there."""
         state, shards_path = self.history.state, get_staged_shards_path(path)
+        self._check_release()
         has_unknown_exclusions = self._check_exclusions()
-        checkpoints = [item for source in self.sources for item in source.checkpoints]
-        start = load_start(checkpoints, round_number, state.manifest, self.report_note)
+        start = load_start(
+            self.sources,
+            self.history,
+            round_number,
+            self.report_note,
+            resets_optimizer=self.resets_optimizer,
+        )
+        dropped_indexes = self._select_dropped_datasets(round_number)
         settings.check_schedule(start.step_count)
         with lock_directory(shards_path.with_suffix(".lock")):
             RunDirectory(path).check_unused()
-            dataset = recover_dataset(state, self.sources, shards_path)
+            dataset = recover_dataset(state, self.sources, shards_path, dropped_indexes)
             recipe = self._build_recipe(settings, dataset)
             parent = replace_fields(
                 start,
                 participants=self._list_participants(),
-                inheritance=self._build_inheritance(),
+                inheritance=build_inheritance(state),
                 actions=self._list_actions(recipe, dataset, has_unknown_exclusions),
             )
             unsigned = UnsignedRun(
                 settings, recipe, self.owner, _select_extensions(state.manifest, recipe)
             )
+            self.prepare_closing()
             if not (run_file_path := RunDirectory(path).run_file_path).exists():
                 write_file(run_file_path, format_run_file(settings).encode())
             get_stripe = partial(parent.build_stripe, recipe)
@@ -128,7 +148,7 @@ class Restoration:
                     write_closing_file(holder_path / PARENT_CLOSING_NAME, closing)
                     self._write_ancestor_closings(holder_path)
         with suppress(RoundledgerError, OSError):  # A backup may be read-only.
-            write_closing_file(self.owner.directory.path / CLOSING_NAME, closing)
+            update_closing_file(self.owner.directory.path / CLOSING_NAME, closing)
         return Owner(path)
 
     def _write_ancestor_closings(self, directory: Path) -> None:
@@ -166,23 +186,57 @@ class Restoration:
             (history.enrollments[item.enroll_index], summarize_participant(state, index))
             for index, item in state.participants.items()
         )
-        convicted_indexes = self._list_lost_convictions()
-        participants = select_participants(self.owner, enrolled, state.orders)
-        return [i for i in participants if i.invite.participant_index not in convicted_indexes]
+        lost_indexes, participants = self._list_lost_convictions(), []
+        for item in select_participants(self.owner, enrolled, state.orders):
+            if item.invite.participant_index not in lost_indexes:
+                participants.append(item)
+            elif state.rules.grants_probation and item.probation in _UNUSED_PROBATION_STATUSES:
+                # It was the key's first offence. A volunteer's report delivers any further one.
+                participants.append(replace_fields(item, probation=ProbationStatus.ACTIVE))
+        return participants
 
-    def _list_lost_convictions(self) -> set[int]:
-        """An advisory that the surviving ledger lacks proves a conviction that it lacks too."""
-        known = self.history.state.advisories
-        return {item.executor_index for item in self.history.advisories if item not in known}
+    def _list_lost_convictions(self) -> set[ParticipantIndex]:
+        """An advisory that the surviving ledger lacks proves a conviction that it lacks too.
 
-    def _build_inheritance(self) -> Inheritance:
-        inheritance = build_inheritance(self.history.state)
-        convicted_indexes = self._list_lost_convictions()
-        keys = (
-            replace(key, credit=Credit()) if key.participant_index in convicted_indexes else key
-            for key in inheritance.keys
-        )
-        return replace(inheritance, keys=tuple(keys))
+        The successor applies those that a closing statement has as verdicts.
+        """
+        history, state = self.history, self.history.state
+        stated_indexes = {
+            item.conviction.participant_index
+            for item in history.verdicts
+            if item.run_id == state.run_id and item.conviction.log_index > state.log_index
+        }
+        lost = (item for item in history.advisories if item not in state.advisories)
+        return {item.executor_index for item in lost} - stated_indexes
+
+    def _check_release(self) -> None:
+        """Running volunteers follow only a successor with the release that they have installed."""
+        manifest = self.history.state.manifest
+        if not (self.changes_release or is_built_in(manifest.recipe.program.name)):
+            try:
+                verify_installed_program(load_program(manifest.recipe), manifest.program_digest)
+            except VerificationError as error:
+                raise ConfigurationError(
+                    f"{error}, or pass --change-release, after which every volunteer must install "
+                    "this machine's release and start again"
+                ) from error
+
+    def _select_dropped_datasets(self, round_number: int) -> list[int]:
+        """A dataset that was added after `round_number` is given up with the later rounds."""
+        first_rounds = list_missing_datasets(self.history.state, self.sources)
+        used_indexes = [index for index, first in first_rounds.items() if first <= round_number]
+        if used_indexes and not self.drops_added_data:
+            raise ConfigurationError(
+                f"no source has the added datasets {used_indexes} intact. Pass a backup, an export "
+                "or the run directory with --from, or pass --drop-added-data and repeat `data add` "
+                "in the new run"
+            )
+        if first_rounds:
+            self.report_note(
+                f"Left out: the added datasets {list(first_rounds)}, which no source has. Repeat "
+                "`data add` in the new run."
+            )
+        return list(first_rounds)
 
     def _check_exclusions(self) -> bool:
         """Return whether the owner has accepted that the chunks of an exclusion are unknown."""
@@ -235,12 +289,12 @@ class Restoration:
         statement = ClosingStatement(
             advisories=tuple(history.advisories),
             certificate=history.certificate.certificate,
-            convictions=tuple(history.state.convictions.values()),
+            convictions=tuple(history.convictions),
             fully_verified_round=history.fully_verified_round,
             reason=ClosingReason.RESTORED,
             successor_run_id=successor.run_id,
             successor_urls=tuple(map(urls.__getitem__, NodeRole.REPLICA.select_names(urls))),
-            verdicts=list_verdicts(history.state),
+            verdicts=tuple(history.verdicts),
             withdrawals=tuple(history.withdrawals),
         )
         return self.owner.key.sign(self.owner.run.run_id, statement)

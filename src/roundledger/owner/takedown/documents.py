@@ -4,7 +4,7 @@ Only encrypted copies leave `owner/`: a public hash of a short document would le
 """
 
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -26,12 +26,13 @@ from roundledger.protocol.takedowns import (
     merge_ranges,
 )
 from roundledger.storage.disk import FileDisk
-from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.local_files import read_record_file, write_file, write_record_file
 from roundledger.training.dataset import PartialDataset, WholeDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES
 
 _FILE_KIND = "excluded-documents"
 _APPLIED_KIND = "applied-exclusion"
+_DISCARD_SUFFIX = ".discarded"
 
 
 class DocumentRecord(Record, frozen=True):
@@ -73,8 +74,16 @@ def read_applied_ranges(directory: Path) -> tuple[ChunkRange, ...]:
     return merge_ranges(ranges)
 
 
-def _read_records(directory: Path) -> dict[Path, DocumentRecord]:
-    paths = sorted(directory.glob("excluded-*.bin"))
+def list_discarded_names(directory: Path) -> set[str]:
+    """Return the file names of the discarded records. A backup may still have those files."""
+    return {path.stem for path in directory.glob(f"excluded-*.bin{_DISCARD_SUFFIX}")}
+
+
+def _read_records(
+    directory: Path, discarded_names: Collection[str] = ()
+) -> dict[Path, DocumentRecord]:
+    names = list_discarded_names(directory).union(discarded_names)
+    paths = sorted(path for path in directory.glob("excluded-*.bin") if path.name not in names)
     return {path: read_record_file(path, _FILE_KIND, DocumentRecord) for path in paths}
 
 
@@ -95,12 +104,16 @@ def read_applied_records(directory: Path) -> list[DocumentRecord]:
     return [*_select_records(directory, (), is_applied=True).values(), erased]
 
 
-def read_signed_ranges(directory: Path) -> tuple[ChunkRange, ...]:
+def read_signed_ranges(
+    directory: Path, discarded_names: Collection[str] = ()
+) -> tuple[ChunkRange, ...]:
     """Return the chunks of every exclusion that was signed here, and neither refused nor discarded.
 
     An order file that was submitted elsewhere and then lost looks like one that nobody submitted.
+    `discarded_names` adds the result of `list_discarded_names` for other copies of `directory`.
     """
-    signed = (item for record in _read_records(directory).values() for item in record.ranges)
+    records = _read_records(directory, discarded_names).values()
+    signed = (item for record in records for item in record.ranges)
     return merge_ranges((*signed, *read_applied_ranges(directory)))
 
 
@@ -115,6 +128,7 @@ def discard_record(path: Path, listed_ranges: Sequence[ChunkRange]) -> None:
         raise ConfigurationError(f"{path} is not an owner/excluded-*.bin file of a run directory")
     if path not in list_unconfirmed_records(path.parent, listed_ranges):
         raise ConfigurationError(f"the exclusion of {path} was applied, which cannot be undone")
+    write_file(path.with_name(path.name + _DISCARD_SUFFIX), b"")
     FileDisk(path.parent).delete_file(path.name)
 
 

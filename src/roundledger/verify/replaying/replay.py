@@ -120,10 +120,12 @@ def replay_export(
     return _run_replay(Path(root), owner_key, *arguments)[0]
 
 
-def derive_certified_stripes(root: Path, owner_key: PublicKey) -> list[StripeState]:
-    """Replay an export, and return the weights and the optimizer state of its certified round."""
-    thread_count = os.cpu_count() or 1
-    return _run_replay(root, owner_key, False, True, None, thread_count, ignore_progress)[1]
+def derive_certified_stripes(
+    root: Path, owner_key: PublicKey, round_number: int | None = None
+) -> list[StripeState]:
+    """Replay an export, and return the state of `round_number`, by default the certified round."""
+    arguments = False, True, None, os.cpu_count() or 1, ignore_progress
+    return _run_replay(root, owner_key, *arguments, round_number)[1]
 
 
 def _run_replay(
@@ -134,6 +136,7 @@ def _run_replay(
     checkpoint: Path | str | None,
     thread_count: int,
     report_progress: ProgressCallback,
+    returned_round: int | None = None,
 ) -> tuple[ReplayReport, list[StripeState]]:
     if thread_count < 1:
         raise ConfigurationError(f"{thread_count=} must be at least 1")
@@ -158,6 +161,7 @@ def _run_replay(
         TaskWindow(thread_count + process_count) as window,
     ):
         replay = SpanChecker(runner, certified, window, reexecute, from_sums, Path(scratch_name))
+        replay.returned_round = returned_round or certified.round_number
         for job, future in _submit_spans(runner, window, jobs, thread_count):
             result = future.result()
             replay.check_span(job, result)

@@ -95,6 +95,8 @@ class SpanChecker:
         self._unaudited_counts: Counter[ParticipantIndex] = Counter()
         # The certified round and its contribution root.
         self._certified_round: tuple[FinalRound, Digest] | None = None
+        # The round whose state `get_certified_stripes` returns.
+        self.returned_round: int = certified.round_number
         self.get_certified_stripes: Callable[[], list[StripeState]] = list
 
     @property
@@ -233,6 +235,7 @@ class SpanChecker:
             details = event.decode_details()
             root = build_contribution_tree(self._run.run_id, (i.body for i in details.headers)).root
             self._certified_round = details.final_round, root
+        if commit.round_number == self.returned_round:
             self.get_certified_stripes = self.recomputation.latest_stripes
 
     def _attach_passes(

@@ -6,15 +6,19 @@ See journal/recovery-from-the-archive.md.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
+from heapq import merge
+from itertools import starmap
 from random import Random
+from typing import NamedTuple
 
 from roundledger.protocol.certificates import Certificate, Finalization
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import Digest, create_hasher, hash_object
 from roundledger.protocol.encoding import MEBIBYTE, Positive, Record
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.schedule import Schedule
@@ -39,10 +43,8 @@ from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import (
-    InitialStripeSource,
     StripeState,
     advance_stripe,
-    build_initial_state,
 )
 
 # Both are part of the stored format. No segment crosses the end of a span of this many entries, so
@@ -55,8 +57,15 @@ _STATE_RECORD_NAME = "commit"
 
 # Returns the amended schedules that apply to a round.
 _ScheduleSource = Callable[[int], Sequence[Schedule]]
+# Takes a stripe index. Returns an earlier round and its state, from outside the archive.
+_BaseSource = Callable[[int], tuple[int, StripeState] | None]
 # Takes 0 for a state's weights or 1 for its optimizer state, a start and a stop. It may block.
 PartReader = Callable[[int, int, int], bytes]
+
+
+class RoundCheckpoint(NamedTuple):
+    round_number: RoundNumber
+    checkpoint: Checkpoint
 
 
 class LedgerSegment(Record, frozen=True):
@@ -86,6 +95,7 @@ class RecoveryObjects:
         self.client = client
         self.prefix = f"{run_id.hex()}/recovery/"
         self.certificates_prefix = f"{self.prefix}certificates/"
+        self.segments_prefix = f"{self.prefix}ledger/"
 
     async def find_segment(self, first_index: int) -> LedgerSegment | None:
         key = self.format_segment_key(first_index)
@@ -189,7 +199,7 @@ class RecoveryObjects:
         return HeldState(record.commit, StripeState.from_buffers(*parts))
 
     def format_segment_key(self, first_index: int) -> str:
-        return f"{self.prefix}ledger/{first_index:012}"
+        return f"{self.segments_prefix}{first_index:012}"
 
     def _format_state_key(self, stripe_index: int, window: int, name: str) -> str:
         return f"{self.format_states_prefix(stripe_index)}{window:010}/{name}"
@@ -210,57 +220,81 @@ class RecoveryArchive:
         self._objects = RecoveryObjects(self._client, run.run_id)
         self._run = run
 
-    async def list_certificates(self, max_count: int = 64) -> list[Certificate]:
-        """Return the newest certificate of each of the latest rounds, the latest round first."""
-        certificates: dict[int, Certificate] = {}
-        for key in reversed(await self._client.list_keys(self._objects.certificates_prefix)):
+    async def list_certificates(
+        self, max_count: int = 64, positions: Iterable[tuple[int, int]] = ()
+    ) -> list[Certificate]:
+        """Return the newest certificate of each of the latest rounds, the latest round first.
+
+        `positions` are arguments of `format_certificate_key` to try besides the listed keys.
+        """
+        prefix = self._objects.certificates_prefix
+        keys = merge(
+            reversed(await self._client.list_keys(prefix)),
+            starmap(self._objects.format_certificate_key, positions),
+            reverse=True,
+        )
+        certificates: dict[str, Certificate] = {}
+        for key in keys:
             if len(certificates) == max_count:
                 break
-            if certificate := await self._objects.find_certificate(key):
-                certificates.setdefault(certificate.finalization.round_number, certificate)
+            round_name = key.removeprefix(prefix).partition("-")[0]
+            if round_name not in certificates and (
+                certificate := await self._objects.find_certificate(key)
+            ):
+                certificates[round_name] = certificate
         return list(certificates.values())
+
+    async def list_segment_indexes(self) -> set[int]:
+        """Return the `first_index` of each segment that the store lists."""
+        keys = await self._client.list_keys(self._objects.segments_prefix)
+        names = (key.removeprefix(self._objects.segments_prefix) for key in keys)
+        return {int(name) for name in names if name.isdecimal()}
+
+    async def iterate_segments(
+        self, first_index: int, listed_indexes: Iterable[int] = ()
+    ) -> AsyncIterator[LedgerSegment]:
+        """Yield consecutive segments. After a gap, continue at the next of `listed_indexes`."""
+        next_index = first_index
+        for start in first_index, *sorted(listed_indexes):
+            if start >= next_index:
+                while segment := await self._objects.find_segment(start):
+                    yield segment
+                    start = segment.last_index + 1
+                next_index = start + 1
 
     async def iterate_entries(self, first_index: int) -> AsyncIterator[bytes]:
         """Yield the encoded entries from `first_index` to the first one that the archive lacks."""
-        next_index = get_span_start(first_index)
-        while segment := await self._objects.find_segment(next_index):
-            for entry in segment.entries[max(0, first_index - next_index) :]:
+        async for segment in self.iterate_segments(get_span_start(first_index)):
+            for entry in segment.entries[max(0, first_index - segment.first_index) :]:
                 yield entry
-            next_index = segment.last_index + 1
 
     async def rebuild_stripe(
         self,
-        finalization: Finalization,
+        target: RoundCheckpoint | Finalization,
         stripe_index: int,
-        load_initial_weights: InitialStripeSource | None = None,
+        find_base: _BaseSource = lambda _: None,
         list_schedules: _ScheduleSource = lambda _: (),
     ) -> StripeState:
-        """Return a stripe of the certified checkpoint, or raise `NotFoundError`."""
+        """Return a stripe of that checkpoint, or raise `NotFoundError`."""
         stripe = Stripe(self._run.manifest, AggregatorSettings(), stripe_index, 1)
         rounds = ArchivedRounds(self._client, self._run.run_id, stripe)
-        number = finalization.round_number
-        for window in await self._list_windows(stripe_index):
+        number = target.round_number
+        # The names of the windows follow from the round, so no listing can hide one.
+        for window in range(number // WINDOW_ROUND_COUNT + 1, -1, -1):
             record = await self._objects.find_state_record(stripe_index, window)
             if record is None or record.commit.round_number > number:
                 continue
             indexes = await _list_indexes(rounds, record.commit.round_number, number)
             if held := await self._objects.read_state(stripe_index, window, record):
                 state = await _advance_state(stripe, rounds, held.state, indexes, list_schedules)
-                if _is_certified(state, finalization.checkpoint, stripe_index):
+                if _is_certified(state, target.checkpoint, stripe_index):
                     return state
-        if load_initial_weights:
-            indexes = await _list_indexes(rounds, 0, number)
-            state = build_initial_state(stripe.recipe, load_initial_weights(stripe_index))
-            state = await _advance_state(stripe, rounds, state, indexes, list_schedules)
-            if _is_certified(state, finalization.checkpoint, stripe_index):
+        if base := await asyncio.to_thread(find_base, stripe_index):
+            indexes = await _list_indexes(rounds, base[0], number)
+            state = await _advance_state(stripe, rounds, base[1], indexes, list_schedules)
+            if _is_certified(state, target.checkpoint, stripe_index):
                 return state
         raise NotFoundError(f"no archived state of {stripe.directory} leads to round {number}")
-
-    async def _list_windows(self, stripe_index: int) -> list[int]:
-        prefix = self._objects.format_states_prefix(stripe_index)
-        keys = await self._client.list_keys(prefix)
-        names = {key.removeprefix(prefix).partition("/")[0] for key in keys}
-        return sorted((int(name) for name in names if name.isdecimal()), reverse=True)
 
 
 def _is_certified(state: StripeState, checkpoint: Checkpoint, stripe_index: int) -> bool:

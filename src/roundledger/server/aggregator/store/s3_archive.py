@@ -10,7 +10,7 @@ from contextlib import closing, suppress
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import urlsplit
 
 import boto3
@@ -200,9 +200,13 @@ class S3Archive:
 
     async def list_keys(self, prefix: str) -> list[str]:
         def list_pages() -> list[str]:
-            paginator = self._client.get_paginator("list_objects_v2")
-            pages = paginator.paginate(Bucket=self._bucket, Prefix=prefix)
-            return [item["Key"] for page in pages for item in page.get("Contents", ())]
+            """A store without ListObjectsV2 answers it with one truncated page and no token."""
+            get_paginator = self._client.get_paginator
+            for paginator in get_paginator("list_objects_v2"), get_paginator("list_objects"):
+                pages: list[Any] = [*paginator.paginate(Bucket=self._bucket, Prefix=prefix)]
+                if not pages[-1].get("IsTruncated"):
+                    return [item["Key"] for page in pages for item in page.get("Contents", ())]
+            raise UnavailableError("the store's listing is truncated, and has no continuation")
 
         return sorted(await self._send_request(prefix, list_pages))
 

@@ -9,7 +9,7 @@ from roundledger.protocol.inheritance import AncestorKey, Credit, Inheritance
 
 
 def count_steps(state: LedgerState) -> NDArray[np.int64]:
-    """Return a column of index, executed steps and audited steps for each unconvicted key."""
+    """Return a column of index, executed steps and audited steps for each key."""
     records, inherited = state.table.participants, state.registry.ancestor_keys
     own = [
         records[name] for name in ("participant_index", "executed_step_count", "audited_step_count")
@@ -22,9 +22,7 @@ def count_steps(state: LedgerState) -> NDArray[np.int64]:
     indexes, positions = np.unique(columns[0], return_inverse=True)
     sums = np.zeros((2, len(indexes)), np.int64)
     np.add.at(sums.T, positions, columns[1:].T)
-    return np.vstack([indexes, np.maximum(0, sums)])[
-        :, ~np.isin(indexes, list_convicted_indexes(state))
-    ]
+    return np.vstack([indexes, np.maximum(0, sums)])
 
 
 def list_convicted_indexes(state: LedgerState) -> list[ParticipantIndex]:

@@ -10,7 +10,7 @@ from roundledger.protocol.api.browsing import PageRead
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.profiles import RecordProfile
 from roundledger.protocol.rpc import Service
-from roundledger.server.replica.admission.credit import count_steps
+from roundledger.server.replica.admission.credit import count_steps, list_convicted_indexes
 from roundledger.server.replica.state.applier import Applier
 
 
@@ -25,7 +25,8 @@ def _rank_columns(columns: NDArray[np.int64]) -> list[list[int]]:
 
 def rank_participants(state: LedgerState) -> list[list[int]]:
     """Return rank, index, executed and audited steps, by descending work and then by index."""
-    return _rank_columns(count_steps(state))
+    columns = count_steps(state)
+    return _rank_columns(columns[:, ~np.isin(columns[0], list_convicted_indexes(state))])
 
 
 def rank_teams(state: LedgerState, key_rows: list[list[int]]) -> list[rankings.TeamRanking]:
