@@ -248,9 +248,9 @@ def _append_entries(
 
 def _copy_shards(source_path: Path, directory: HistoryDirectory, takedowns: Takedowns) -> None:
     """`export_dataset` then verifies the copies. Hard links would share later damage."""
-    stored = directory.stored_dataset
+    stored, specs = directory.stored_dataset, list_added_specs(takedowns.training)
     pairs = [(source_path, stored.shards_path)] if stored.recipe.shards else []
-    for spec in list_added_specs(takedowns.training):
+    for spec in specs:
         source, target = (open_added_dataset(i, spec) for i in (source_path, stored.shards_path))
         pairs.append((source.directory, target.directory))
     for source_directory, target_directory in pairs:
@@ -258,6 +258,10 @@ def _copy_shards(source_path: Path, directory: HistoryDirectory, takedowns: Take
         for path in source_directory.glob("shard-*.bin"):
             if not (target_directory / path.name).exists():
                 write_file(target_directory / path.name, path.read_bytes())
+    if takedowns.removed.ranges:  # The run directory's own shards keep those chunks.
+        stored.erase_chunks(takedowns.removed)
+        for dataset in stored.open_added(specs):
+            dataset.erase_removed_chunks()
 
 
 def _delete_old_checkpoints(directory: HistoryDirectory) -> int | None:
