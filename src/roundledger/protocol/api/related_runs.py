@@ -42,7 +42,7 @@ SUBMIT_VERDICTS = Endpoint(
     "submit_verdicts",
     ReportRequest,
     Reply,
-    "Log what is new in the cosigned report of an ancestor or a successor.",
+    "Log what is new in the cosigned report of an ancestor that is not retired.",
     Route(NodeRole.REPLICA, "POST", "/v1/related-verdicts"),
 )
 SUBMIT_CLOSING = Endpoint(

@@ -15,7 +15,7 @@ from roundledger.ledger.disputes import (
 from roundledger.ledger.invites import check_enrollment
 from roundledger.ledger.levels import check_level_report
 from roundledger.ledger.order_effects import check_new_order
-from roundledger.ledger.related_runs.commands import check_related_command
+from roundledger.ledger.related_runs.authority import check_new_related_command
 from roundledger.ledger.retirement import check_not_retired
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.suspicions import check_suspicion, uses_suspicions
@@ -35,7 +35,7 @@ def check_request(state: LedgerState, command: entries.Command, node_names: Iter
     check_not_retired(state, command)
     match command:
         case entries.RecordReport() | entries.RecordClosing():
-            check_related_command(state, command)
+            check_new_related_command(state, command)
         case RecordLevel(report):
             check_level_report(state, report.body)
         case entries.Enroll(enrollment):

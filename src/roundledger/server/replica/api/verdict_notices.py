@@ -5,7 +5,12 @@ from collections.abc import Awaitable, Callable, Sequence
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import list_key_replacements, list_withdrawals
 from roundledger.ledger.related_runs.ancestors import awaits_parent_status
-from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
+from roundledger.ledger.related_runs.authority import (
+    check_new_related_command,
+    check_order_count,
+    check_submitted_run,
+)
+from roundledger.ledger.related_runs.commands import NoEffectError
 from roundledger.ledger.related_runs.verdicts import list_verdicts
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import RejectedCommandError
@@ -79,12 +84,14 @@ class VerdictNoticeService:
         return await self._submit_command(RecordClosing(request.closing))
 
     async def _submit_command(self, command: RecordReport | RecordClosing) -> Reply:
-        verify_command_signatures(self._run, self._state, command)
         await self._applier.synchronize()
         if needs_revision(self._state):
             raise UnavailableError("the leader has yet to log the latest revision")
         try:
-            check_related_command(self._state, command)
+            check_submitted_run(self._state, command)
+            check_order_count(command)
+            verify_command_signatures(self._run, self._state, command)
+            check_new_related_command(self._state, command)
         except NoEffectError:
             return Reply(self._state.position)
         except RejectedCommandError as error:

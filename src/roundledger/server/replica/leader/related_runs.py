@@ -10,11 +10,13 @@ from roundledger.concurrency import run_concurrently
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.related_runs.ancestors import count_own_ancestors
-from roundledger.ledger.related_runs.commands import NoEffectError, check_related_command
+from roundledger.ledger.related_runs.authority import check_new_related_command
+from roundledger.ledger.related_runs.commands import NoEffectError
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.network.tls import revoke_node_certificate
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import ProposeRequest
-from roundledger.protocol.api.related_runs import GET_VERDICTS, VerdictsRead
+from roundledger.protocol.api.related_runs import GET_CLOSINGS, GET_VERDICTS, VerdictsRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordClosing, RecordReport
 from roundledger.protocol.errors import RoundledgerError, VerificationError
@@ -132,6 +134,8 @@ class RelatedRunPoller:
             if source.run_id not in (None, run_id):
                 raise RejectedCommandError(f"{url} serves run {run_id.hex()}")
             await self._log_command(RecordReport(reply.report))
+            if source.run_id:
+                await self._copy_closings(transport, url)
         except RoundledgerError as error:
             self._url_indexes[source] = url_index + 1
             count = self._failure_counts[source] = self._failure_counts.get(source, 0) + 1
@@ -142,6 +146,18 @@ class RelatedRunPoller:
             self._record_answer(source)
             # A removed replica could repeat its last report, which does not list its removal.
             self._url_indexes[source] = url_index + (poll_count % POLLS_PER_URL == 0)
+
+    async def _copy_closings(self, transport: Transport, url: str) -> None:
+        """Only its statement tells whether a closed ancestor was retired or restored."""
+        related = self._state.related
+        run_ids = {item.link.run_id for item in related.ancestors if item.is_closed}
+        if not (run_ids := run_ids - related.closings.keys()):
+            return
+        reply = await transport.call(url, GET_CLOSINGS, Read(), timeout_ms=CALL_TIMEOUT_MS)
+        for closing in reply.closings:
+            if (run_id := compute_run_id(closing.body.certificate.manifest.body)) in run_ids:
+                run_ids.remove(run_id)
+                await self._log_command(RecordClosing(closing))
 
     async def _open_transport(self, url: str, owner_key: PublicKey) -> Transport:
         """Keep it, because a TLS context takes tens of milliseconds of the event loop."""
@@ -157,6 +173,6 @@ class RelatedRunPoller:
     async def _log_command(self, command: RecordReport | RecordClosing) -> None:
         """A proposal that fails is repeated after the next poll."""
         with suppress(NoEffectError, RequestError):
-            check_related_command(self._state, command)
+            check_new_related_command(self._state, command)
             verify_command_signatures(self._context.run, self._state, command)
             await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
