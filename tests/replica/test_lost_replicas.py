@@ -13,9 +13,13 @@ from roundledger.protocol.api.lost_replicas import (
     DeclarationRequest,
     LossDeclaration,
 )
+from roundledger.protocol.groups import GroupPlan, PlaceStripes
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.server.replica.settings import ReplicaSettings
 from tests.replica.cluster import ReplicaCluster, ScriptedAggregator, simulate
+from tests.replica.test_voter_changes import ChangingCluster
 from tests.simulation.loop import wait_until
+from tests.support.nodes import build_removal
 
 
 def cut_power(cluster, lost_indexes, images=(), aggregator_indexes=None):
@@ -85,6 +89,75 @@ async def test_one_aggregator_with_a_later_entry_prevents_the_declaration(cluste
     await asyncio.sleep(1)
     with pytest.raises(InvalidRequestError, match="aggregator-1 has seen a later entry"):
         await declare(cluster, 2)
+
+
+@simulate()
+async def test_later_entry_counts_after_its_aggregator_has_failed(cluster):
+    names = "replica-0", "replica-1", "aggregator-0", "aggregator-2"
+    images = {name: cluster.disks[name].copy_image() for name in names}
+    await cluster.finalize_rounds(2)
+    await asyncio.sleep(5)
+    cut_power(cluster, [2], images, aggregator_indexes=range(3))
+    await asyncio.sleep(2)
+    cluster.kill_process("aggregator-1")
+    await asyncio.sleep(20)
+    with pytest.raises(InvalidRequestError, match="aggregator-1 has seen a later entry"):
+        await declare(cluster, 2)
+
+
+@pytest.mark.parametrize("outage_seconds", [30, 34, 38])
+def test_declaration_hears_an_aggregator_whose_polls_time_out(outage_seconds):
+    cluster = ReplicaCluster(replica_count=5)
+
+    async def run_scenario():
+        names = "replica-0", "replica-1", "replica-2", "aggregator-0", "aggregator-2"
+        images = {name: cluster.disks[name].copy_image() for name in names}
+        await cluster.finalize_rounds(2)
+        await asyncio.sleep(5)
+        for name in "replica-3", "replica-4", *names:
+            cluster.kill_process(name)
+        # Its poll timeout grows while no machine answers.
+        cluster.network.partition(["aggregator-1"], cluster.replica_names)
+        await asyncio.sleep(outage_seconds)
+        cluster.network.heal()
+        cluster.network.partition(["aggregator-1"], ["replica-3", "replica-4"])
+        for name in names:
+            cluster.disks[name].restore_image(images[name])
+        for index in range(3):
+            cluster.start_node(f"replica-{index}")
+        for index in 0, 2:
+            ScriptedAggregator(cluster, index)
+        for _ in range(20):
+            with pytest.raises(InvalidRequestError, match="aggregator-1 has seen a later entry"):
+                await declare(cluster, 3, 4)
+            await asyncio.sleep(0.7)
+
+    cluster.run_scenario(run_scenario)
+
+
+def test_declaration_uses_the_groups_after_the_last_snapshot():
+    cluster = ChangingCluster()
+    cluster.replica_settings = ReplicaSettings()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await cluster.finalize_round()
+        await cluster.add_learner("aggregator-3")
+        groups = ((3, 1, 2),) * len(cluster.observer.state.groups)
+        await cluster.issue_action(PlaceStripes(GroupPlan(stripe_groups=groups)))
+        await cluster.wait_for_state(lambda state: not any(item.move for item in state.groups))
+        await cluster.issue_action(build_removal("aggregator-0"))
+        await asyncio.sleep(3)
+        for name in list(cluster.nodes):
+            cluster.kill_process(name)
+        for name in "replica-0", "replica-1", "aggregator-1", "aggregator-3", "referee-0":
+            cluster.start_node(name)
+        await asyncio.sleep(1)
+        assert await declare(cluster, 2)
+        await cluster.finalize_round()
+
+    cluster.loop.run(run_scenario())
 
 
 @simulate()

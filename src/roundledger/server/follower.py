@@ -4,8 +4,9 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NoReturn
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
@@ -37,6 +38,8 @@ TIMEOUT_PENALTY_MS = 3_000
 RETRY_DELAY_MS = 20
 UNREADABLE_RETRY_DELAY_MS = 1_000
 CALL_TIMEOUT_MS = 5_000
+# Also the timeout of an announcement. Two intervals must fit into `ANCHOR_LIFETIME_MS`.
+ANNOUNCEMENT_INTERVAL_MS = 1_000
 # Longer than an election, so that a node keeps serving through a failover.
 MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
@@ -108,6 +111,7 @@ class LedgerFollower:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._anchor.save_changes())
             tasks.create_task(self._barriers.run())
+            tasks.create_task(self._announce_positions())
             while True:
                 try:
                     await self._follow_replica(self._rank_replicas()[0])
@@ -176,10 +180,38 @@ class LedgerFollower:
         reply = await self.call_replica(nodes.GET_COMMIT_POSITION, Empty())
         await self.wait_for_index(reply.position.log_index)
 
+    async def _announce_positions(self) -> NoReturn:
+        """Polls try one replica at a time, so a few dead ones hide this node from the others."""
+
+        async def announce_position(name: str) -> None:
+            request = self._build_poll(self._get_next_index(), 0)
+            with suppress(RequestError):
+                await self._transport.call(
+                    name, nodes.ANNOUNCE_POSITION, request, timeout_ms=ANNOUNCEMENT_INTERVAL_MS
+                )
+
+        while True:
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_MS / 1000)
+            if not self.is_current:
+                await run_concurrently(map(announce_position, self._replica_names))
+
+    def _get_next_index(self) -> int | None:
+        return self._applied_index + 1 if self._has_snapshot else None
+
+    def _build_poll(self, first_index: int | None, wait_ms: int) -> nodes.FollowRequest:
+        return nodes.FollowRequest(
+            self._node_name,
+            first_index,
+            self.leadership_id,
+            wait_ms,
+            self._anchor.get_check(),
+            self._anchor.is_provisional,
+        )
+
     async def _follow_replica(self, name: str) -> None:
         max_wait_ms = max(POLL_WAIT_MS, compute_batching_ms(self.state))
         timeout_ms = max_wait_ms + self._poll_margin_ms
-        first_index = self._applied_index + 1 if self._has_snapshot else None
+        first_index = self._get_next_index()
         wait_ms = max_wait_ms if self.is_current else 0
         start_ms = get_monotonic_ms()
         try:
@@ -243,14 +275,7 @@ class LedgerFollower:
     async def _poll_replica(
         self, name: str, first_index: int | None, wait_ms: int, timeout_ms: int
     ) -> nodes.FollowReply:
-        request = nodes.FollowRequest(
-            self._node_name,
-            first_index,
-            self.leadership_id,
-            wait_ms,
-            self._anchor.get_check(),
-            self._anchor.is_provisional,
-        )
+        request = self._build_poll(first_index, wait_ms)
         try:
             reply = await self._transport.call(
                 name, nodes.FOLLOW_LEDGER, request, timeout_ms=timeout_ms

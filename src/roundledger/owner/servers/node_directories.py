@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import stat
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
@@ -37,7 +38,8 @@ from roundledger.server.referee_orders import (
     verify_key_generation,
     verify_node_record,
 )
-from roundledger.storage.local_files import write_file
+from roundledger.storage.disk import FileDisk
+from roundledger.storage.local_files import replace_file, write_file
 
 MAX_PORT = 65_534
 # What all nodes of a role have in common, as patterns in a node directory.
@@ -141,13 +143,23 @@ def _copy_shared_files(source: NodeDirectory, target: NodeDirectory, config: Nod
     if config.role is NodeRole.AGGREGATOR:
         archives = config.settings.aggregator.list_archives()
         paths += [source.path / archive.secret_key_file for archive in archives]
+    link_directories = set()
     for path in paths:
-        if path.is_file() and path.resolve().is_relative_to(source.path.resolve()):
-            target_path = target.path / path.relative_to(source.path)
+        if not (path.is_file() and path.resolve().is_relative_to(source.path.resolve())):
+            continue
+        target_path = target.path / path.relative_to(source.path)
+        if path.is_relative_to(source.shards_path):
             target_path.parent.mkdir(parents=True, exist_ok=True)
             target_path.unlink(missing_ok=True)
-            # As `init` does, because a dataset can have terabytes.
-            (os.link if path.is_relative_to(source.shards_path) else shutil.copy)(path, target_path)
+            os.link(path, target_path)  # As `init` does, because a dataset can have terabytes.
+            link_directories.add(target_path.parent)
+        else:
+            is_secret = not path.stat().st_mode & stat.S_IROTH
+            with replace_file(target_path, is_secret=is_secret) as temporary_path:
+                shutil.copyfile(path, temporary_path)
+    disk = FileDisk(target.path)
+    for link_directory in link_directories:
+        disk.sync_names(link_directory.absolute())
 
 
 def _select_port(addresses: Sequence[tuple[str, int]], host: str, port: int | None) -> int:

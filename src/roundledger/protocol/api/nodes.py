@@ -166,6 +166,9 @@ PROPOSE = Endpoint(
 FOLLOW_LEDGER = Endpoint(
     "follow_ledger", FollowRequest, FollowReply, "Wait for committed entries or a new leader."
 )
+ANNOUNCE_POSITION = Endpoint(
+    "announce_position", FollowRequest, Empty, "Show a follower's position. It needs no quorum."
+)
 CHECK_ANCHOR = Endpoint(
     "check_anchor", AnchorRequest, AnchorReply, "Whether the run has accepted this ledger."
 )

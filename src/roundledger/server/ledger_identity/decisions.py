@@ -61,6 +61,8 @@ class Survivor(CheckedMessage, frozen=True):
     has_heard_followers: bool
     advanced_followers: tuple[str, ...]
     voter_indexes: tuple[int, ...]
+    # Of the `ADD` and `REMOVE` entries in its log.
+    change_count: int
 
 
 def judge_holds(holds: Sequence[MembershipChange], continued_nonces: Collection[int]) -> Standing:
@@ -127,7 +129,12 @@ def check_declaration(loss: DeclaredLoss, processes: Sequence[Survivor | None]) 
     unproven = {
         i for i, item in survivors.items() if item.incarnation.is_copy or item.incarnation.is_new
     }
-    ahead = {i for i, item in survivors.items() if item.known_commit_index > best.last.log_index}
+    ahead = {
+        index
+        for index, item in survivors.items()
+        if item.known_commit_index > best.last.log_index
+        or item.incarnation.floor > best.change_count
+    }
     refusals = (
         (loss.lost_indexes & survivors.keys(), "answers, so it is not lost"),
         (unsuspended - survivors.keys() - loss.lost_indexes, "is absent too; start or name it"),

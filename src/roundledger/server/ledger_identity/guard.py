@@ -29,7 +29,7 @@ from roundledger.server.replica.peer_api import Verification
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 
-# A follower that finds no ledger with its anchor polls every replica in turn, well within this.
+# A follower that finds no ledger with its anchor shows it to every replica, well within this.
 ANCHOR_LIFETIME_MS = 5_000
 REPORT_INTERVAL_MS = 500
 # For this long after the replica first serves, proposals wait for the aggregators' anchors.
@@ -73,9 +73,14 @@ class ForkGuard:
         self._anchors: dict[str, tuple[StateCheck, int]] = {}
         # By node name: the log's latest `REJOIN` nonce when it contained that follower's anchor.
         self._acceptances: dict[str, int] = {}
-        # By node name: the index that it has applied, and when it said so.
-        self._applied_indexes: dict[str, tuple[int, int]] = {}
+        # By node name. They never expire, because the follower may fail after showing them.
+        self._latest_polls: dict[str, FollowRequest] = {}
+        # Both since this replica last served: the followers with an anchor, and the first poll.
+        self._heard_names: set[str] = set()
         self._first_poll_ms: int | None = None
+        # The groups at the log's anchor, until the state has reached that index.
+        self._anchored_index = 0
+        self._anchored_groups: list[list[str]] = []
         self._verified_nonces: set[int] = set()
         self._has_seen_fork = False
         self._polls = ChangeNotifier()
@@ -113,7 +118,9 @@ class ForkGuard:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
         now_ms = get_monotonic_ms()
         self._first_poll_ms = self._first_poll_ms or now_ms
-        self._applied_indexes[request.node_name] = (request.first_index or 1) - 1, now_ms
+        self._latest_polls[request.node_name] = request
+        if not request.is_provisional:
+            self._heard_names.add(request.node_name)
         if request.anchor and not self._contains(request.anchor):
             self._anchors[request.node_name] = request.anchor, now_ms
             self._acceptances.pop(request.node_name, None)
@@ -127,18 +134,23 @@ class ForkGuard:
         """Return whether each group, and every follower that is up, has shown its position."""
         now_ms = get_monotonic_ms()
         is_complete = now_ms - (self._first_poll_ms or now_ms) >= ANCHOR_LIFETIME_MS
-        return is_complete and self.is_accepted()
+        has_groups = max(self._state.log_index, self._anchored_index) >= self._log.anchored_index
+        has_majorities = decisions.is_accepted_by_groups(self._list_groups(), self._heard_names)
+        return is_complete and has_groups and has_majorities
 
     def list_advanced_followers(self) -> list[str]:
-        """Return those that have lately shown an entry which the log lacks."""
-        self._list_contradicting_names()  # It drops the anchors that have expired.
-        min_ms = get_monotonic_ms() - ANCHOR_LIFETIME_MS
-        names = {
+        """Return those whose latest poll has shown an entry which the log lacks."""
+        return sorted(
             name
-            for name, (log_index, seen_ms) in self._applied_indexes.items()
-            if log_index > self._log.last_index and seen_ms > min_ms
-        }
-        return sorted(names.union(self._anchors))
+            for name, poll in self._latest_polls.items()
+            if (poll.first_index or 1) - 1 > self._log.last_index
+            or (poll.anchor and not self._contains(poll.anchor))
+        )
+
+    def record_anchored_groups(self, state: LedgerState) -> None:
+        """`state` is a copy that has applied committed entries beyond this replica's state."""
+        self._anchored_index = state.log_index
+        self._anchored_groups = [group.member_names for group in state.groups]
 
     def build_verification(self) -> Verification:
         """Aggregators poll only the leader, and a successor may take over during their outage."""
@@ -229,6 +241,7 @@ class ForkGuard:
                 self._polls.notify()
             messages: dict[str, str | None] = dict.fromkeys(Standing)
             if log.is_available():
+                self._heard_names, self._first_poll_ms = set(), None
                 messages[self.judge_ledger()] = self.explain_refusal(Activity.ADVANCE)
             messages["ledger_conflict"] = self.describe_conflict()
             messages["ledger_missing"] = log.describe_lost_logs()
@@ -291,6 +304,8 @@ class ForkGuard:
         return decisions.find_contradicting_majority(self._list_groups(), self._anchors)
 
     def _list_groups(self) -> list[list[str]]:
+        if self._state.log_index < self._anchored_index:
+            return self._anchored_groups
         return [group.member_names for group in self._state.groups]
 
     def _has_first_start_ended(self) -> bool:

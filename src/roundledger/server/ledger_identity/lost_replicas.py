@@ -76,6 +76,7 @@ class LostReplicaService:
             forks.has_heard_followers(),
             tuple(forks.list_advanced_followers()),
             tuple(log.voter_indexes),
+            log.change_count,
         )
 
     async def _fetch_survivors(self) -> list[Survivor | None]:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
-from roundledger.protocol.api.common import Read, Reply
+from roundledger.protocol.api.common import Empty, Read, Reply
 from roundledger.protocol.api.invites import GET_INVITE
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
@@ -18,6 +18,7 @@ from roundledger.protocol.entries import RecordPasses
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
+from roundledger.server.ledger_identity.anchored_groups import derive_anchored_groups
 from roundledger.server.ledger_identity.guard import REPORT_INTERVAL_MS
 from roundledger.server.ledger_identity.lost_replicas import LostReplicaService
 from roundledger.server.ledger_identity.markers import read_origin_marker
@@ -176,6 +177,7 @@ class Replica:
             )
             tasks.create_task(watch_keys(self._cluster, self.state, self._keys, self._beacons))
             tasks.create_task(recover_from_forks(self._cluster))
+            tasks.create_task(derive_anchored_groups(self._cluster, self.state))
             for run_part in (
                 self._cluster.run,
                 self._cluster.forks.report_problems,
@@ -311,6 +313,10 @@ class Replica:
         await self._voters.check_order(request.order)
         return await self._writes.submit_order(request)
 
+    async def _observe_position(self, request: nodes.FollowRequest) -> Empty:
+        self._cluster.forks.observe_poll(request)
+        return Empty()
+
     async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         check_reporter(report)
         return await self._cluster.call_leader(peer_api.LEADER_REPORT_STRIPES, report)
@@ -363,6 +369,7 @@ class Replica:
         bind(nodes.PROPOSE, self._forward_proposal)
         bind(nodes.REPORT_STRIPES, self._forward_report)
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
+        bind(nodes.ANNOUNCE_POSITION, self._observe_position)
         bind(nodes.CHECK_ANCHOR, self._feed.check_anchor)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)

@@ -57,6 +57,16 @@ class LogView:
         return self._core.log.last_index
 
     @property
+    def anchored_index(self) -> int:
+        """The entries up to this one were committed before this process started."""
+        return self._core.log.get_anchored_index()
+
+    @property
+    def change_count(self) -> int:
+        """The number of `ADD` and `REMOVE` entries, also the uncommitted ones."""
+        return self._core.log.membership.change_count
+
+    @property
     def uncopied_entry_count(self) -> int:
         return self._reader.uncopied_entry_count if self._reader else 0
 
