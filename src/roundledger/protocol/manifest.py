@@ -40,6 +40,8 @@ from roundledger.protocol.witnessing import WitnessTexts
 
 FORMAT_VERSION = 3
 MAX_REPLICA_COUNT = 9
+# No index is used twice, so this limits the nodes of one role over the whole run.
+MAX_NODES_PER_ROLE = 4_096
 MILLION = 1_000_000
 PartsPerMillion = Annotated[int, msgspec.Meta(ge=0, le=MILLION)]
 
@@ -157,6 +159,10 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
             raise ValueError(f"stripe_groups and initial_checkpoint need {stripe_count} stripes")
         if any(not group or len(set(group)) != len(group) for group in self.stripe_groups):
             raise ValueError(f"stripe_groups={self.stripe_groups} has an empty or repeating group")
+        if self.aggregator_count > MAX_NODES_PER_ROLE:
+            raise ValueError(
+                f"stripe_groups has an aggregator index of {MAX_NODES_PER_ROLE} or more"
+            )
         if len(set(self.replica_keys)) != len(self.replica_keys):
             raise ValueError("replica_keys contains a key twice")
 

@@ -5,12 +5,10 @@ from typing import Annotated
 from msgspec import Meta
 
 from roundledger.protocol.encoding import NamedRecord, Record
-from roundledger.protocol.manifest import MAX_REPLICA_COUNT
+from roundledger.protocol.manifest import MAX_NODES_PER_ROLE, MAX_REPLICA_COUNT
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey
 
-# No index is used twice, so this limits the nodes of one role over the whole run.
-MAX_NODES_PER_ROLE = 4_096
 NodeIndex = Annotated[int, Meta(ge=0, le=MAX_NODES_PER_ROLE - 1)]
 _Text = Annotated[str, Meta(max_length=4_096)]
 
