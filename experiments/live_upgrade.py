@@ -62,6 +62,7 @@ class LiveUpgrade(ExitStack):
         exit_codes = {node.wait(TIMEOUT_SECONDS) for node in nodes}
         self._start_nodes(NEW_COMMAND, ("replica", "aggregator"))
         resumed_status = self._wait_for_status(lambda status: status["is_serving"])
+        run_command(NEW_COMMAND, "continue", self._run_path, "--yes")  # For 0.3.0 and earlier.
         # Only now, so that resumed_status shows whether the dispute was still open.
         self._start_nodes(NEW_COMMAND, ("referee",))
         outage_seconds = time.monotonic() - stop_seconds

@@ -38,7 +38,10 @@ class RestorableRun:
         cluster.start_nodes()
         cluster.start_participant(0)
         await cluster.wait_for_state(lambda state: state.head_round)
-        self._images = {name: disk.copy_image() for name, disk in cluster.disks.items()}
+        self.take_backup()
+
+    def take_backup(self):
+        self._images = {name: disk.copy_image() for name, disk in self.cluster.disks.items()}
 
     def restore_backup(self, is_replicas_only=False):
         cluster = self.cluster

@@ -19,7 +19,7 @@ from roundledger.owner.requests import submit_orders
 from roundledger.owner.setup.fixed_settings import check_fixed_settings
 from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.orders import EndRun
-from roundledger.server.ledger_identity.markers import STAMP_FILE_NAME, write_stamp
+from roundledger.server.ledger_identity.markers import write_stamp
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings
 from tests.cluster.support import ProcessRun
@@ -125,8 +125,9 @@ async def resume_run(root, key_option, last_round, invitations, has_pardon):
 def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     last_round = run_json("replay", root / "export", *key_option)["final_rounds"]
     # An upgrade leaves the directories in place, whereas unpacking has made them copies.
-    for path in root.glob(f"run/nodes/*/data/{STAMP_FILE_NAME}"):
-        write_stamp(FileDisk(path.parent.parent))
+    # Up to 0.3.0, it also needs `continue`, whose number would supersede resume.orders.
+    for path in root.glob("run/nodes/replica-*/data"):
+        write_stamp(FileDisk(path))
     invitations = [
         parse_invitation((root / name).read_text())
         for name in ("volunteer.invite", "unredeemed.invite")

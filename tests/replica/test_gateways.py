@@ -133,7 +133,9 @@ async def test_polls_and_passes_are_not_relayed(cluster, name):
 async def test_passes_of_all_gateways_and_replicas_share_one_entry(cluster, name):
     for _ in range(3):
         await cluster.commit_round()
-    audits = await cluster.wait_for_audits()
+    audits = ()
+    while len(audits) < 3:
+        audits = await cluster.wait_for_audits()
     commands, other_name = cluster.record_commands(), cluster.list_follower_names()[1]
 
     async def submit_pass(task, name, index):

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.client.calls.call_schedule import MAX_BACKOFF_MS
 from roundledger.protocol.api import attestations, participation, reads, restores
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.certificates import Cosignature, Cosigned
@@ -217,6 +218,51 @@ def test_presented_certificate_stops_a_ledger_that_lacks_it(loss, is_file_copy):
         await assert_only_reads(cluster, "ledger_lacks_certificate")
 
     cluster.run_scenario(run_scenario)
+
+
+@simulate()
+async def test_directories_without_a_stamp_count_as_copies(cluster):
+    await cluster.finalize_rounds(1)
+    images = {
+        name: {key: data for key, data in image.items() if not key.startswith(STAMP_FILE_NAME)}
+        for name, image in copy_disks(cluster).items()
+    }
+    await restore_nodes(cluster, images, copied_names=())
+    await assert_only_reads(cluster, "ledger_restored")
+
+
+def test_power_cut_after_the_first_entries_looks_like_no_copy():
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        for name in cluster.replica_names:
+            cluster.start_node(name)
+        logs = [cluster.nodes[name].log for name in cluster.replica_names]
+        await wait_until(lambda: all(log.origin for log in logs), interval_ms=1)
+        assert not any(log.has_rejoined for log in logs)
+        for name in cluster.replica_names:
+            cluster.kill_process(name)
+            assert not is_copied_directory(cluster.disks[name])
+
+    cluster.loop.run(run_scenario())
+
+
+@simulate(round_ms=2_000)
+async def test_cold_start_finalizes_nothing_before_a_volunteer_can_present(cluster):
+    await cluster.finalize_rounds(1)
+    await cluster.commit_round()
+    passes = tuple(map(cluster.build_pass, await cluster.wait_for_audits()))
+    images = copy_disks(cluster)
+    await cluster.convict_participant(0)
+    lost = await fetch_finalization(cluster)
+    await restore_nodes(cluster, images, copied_names=())
+    request = participation.PassesRequest(passes)
+    await cluster.session.call_replica(participation.SUBMIT_PASSES, request)
+    await asyncio.sleep(2 * MAX_BACKOFF_MS / 1000)
+    status = await cluster.fetch_status("replica-0")
+    assert status.final_round == 1 and status.finality_waiting_for.code == "cold_start"
+    assert await present(cluster, "replica-0", lost)
+    await assert_only_reads(cluster, "ledger_lacks_certificate")
 
 
 @simulate()

@@ -60,6 +60,13 @@ class SimulatedArchive:
         await self._wait_for_reply()
         return sorted(key for key in self.objects if key.startswith(prefix))
 
+    def copy_objects(self):
+        """Return a healthy store with the same objects."""
+        archive = SimulatedArchive(self._loop, self._sync_delay_ms)
+        archive.objects, archive._digests = dict(self.objects), dict(self._digests)
+        archive._sync_times = dict(self._sync_times)
+        return archive
+
     def is_durable(self, data):
         """Only a stripe's objects count. A copy of the ledger replaces no replica's disk."""
         return any(

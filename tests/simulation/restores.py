@@ -6,7 +6,9 @@ from typing import NamedTuple
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.restores import GET_RESTORE
 from roundledger.protocol.orders import ContinueInPlace, RestoreId
-from roundledger.server.ledger_identity.markers import STAMP_FILE_NAME
+from roundledger.server.aggregator.store.archive import decode_checked
+from roundledger.server.aggregator.store.final_index import FinalIndex
+from roundledger.server.ledger_identity.markers import LOSS_MARKER_NAME, STAMP_FILE_NAME
 from tests.simulation.checkers import require_condition
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import wait_until
@@ -68,13 +70,25 @@ async def move_run(simulation):
     simulation.monitor.counts["move"] += 1
 
 
+def _has_joined(backup, name):
+    """It may also have been destroyed since."""
+    image, node_image = backup.images[name], backup.node_images[name]
+    has_origin = any(item.startswith("origin.") for item in node_image)
+    return has_origin and STAMP_FILE_NAME in image and LOSS_MARKER_NAME not in image
+
+
+def _is_archived(archive, round_number):
+    suffixes = f"/{round_number:010}/index", f"/{round_number:010}/sum-index"
+    objects = archive.objects if archive else {}
+    return any(
+        key.endswith(suffixes) and decode_checked(data, FinalIndex) for key, data in objects.items()
+    )
+
+
 async def restore_backup(simulation):
     """Start a second cluster on the backup. It must not extend a ledger that has gone on."""
     backup = simulation.backup
-    # A replica without a stamp has not joined yet, or is destroyed.
-    if not backup or not all(
-        STAMP_FILE_NAME in backup.images[name] for name in backup.replica_names
-    ):
+    if not backup or not all(_has_joined(backup, name) for name in backup.replica_names):
         return
     is_file_copy = simulation.create_random().random() < 0.5
     cluster = SimulatedCluster(
@@ -88,6 +102,8 @@ async def restore_backup(simulation):
     cluster.replica_names[:] = cluster.voter_names[:] = backup.replica_names
     cluster.replica_settings = simulation.replica_settings
     cluster.aggregator_settings = simulation.aggregator_settings
+    if simulation.archive:
+        cluster.archive = simulation.archive.copy_objects()
     for name in cluster.node_names:
         disk = cluster.disks[name]
         disk.copy_count = backup.copy_counts[name]
@@ -110,11 +126,27 @@ async def _check_restored_cluster(simulation, cluster, is_file_copy):
         for name, store in simulation.certificate_stores.items()
         if store.certificate and store.certificate.finalization.round_number > final_round
     }
-    for name, store in witnesses.items():
-        index = simulation.participant_indexes[name]
-        plan = simulation.configuration.participants[index]
-        roles = {"is_host": plan.is_host, "is_auditor": plan.is_auditor}
-        cluster.start_participant(index, name=name, **roles).resources.certificate_store = store
+
+    def start_participants(names):
+        for name in names:
+            index = simulation.participant_indexes[name]
+            plan = simulation.configuration.participants[index]
+            roles = {"is_host": plan.is_host, "is_auditor": plan.is_auditor}
+            yield name, cluster.start_participant(index, name=name, **roles)
+
+    def require_no_finalization():
+        last_round = max(cluster.nodes[name].state.final_round for name in cluster.replica_names)
+        require_condition(last_round == final_round, "restore", "round %s forked", last_round)
+
+    if not is_file_copy and _is_archived(cluster.archive, final_round + 1):
+        names = dict(start_participants(simulation.certificate_stores))  # Without certificates.
+        await asyncio.sleep(2 * OBSERVATION_SECONDS)
+        require_no_finalization()
+        simulation.monitor.counts["restored_behind_archive"] += 1
+        for name in names:
+            cluster.kill_process(name)
+    for name, participant in start_participants(witnesses):
+        participant.resources.certificate_store = witnesses[name]
     if not is_file_copy:
         if not witnesses:
             return
@@ -127,6 +159,7 @@ async def _check_restored_cluster(simulation, cluster, is_file_copy):
         )
     await asyncio.sleep(OBSERVATION_SECONDS)
     require_condition(not any(commands), "restore", "a restored ledger logged %s", commands)
+    require_no_finalization()
     last = await session.call_replica(GET_RESTORE, Read())
     require_condition(last.is_contradicted or not witnesses, "restore", "a witness was ignored")
     simulation.monitor.counts["restored_copy" if is_file_copy else "restored_snapshot"] += 1

@@ -57,6 +57,8 @@ class LedgerFollower:
         self.entry_listeners: list[Callable[[Outcome], None]] = []
         # Called after a snapshot replaced `state`: at the start, and after a long absence.
         self.reset_listeners: list[Callable[[], None]] = []
+        # While it returns True, the replicas take this node's anchor as no proof of their ledger.
+        self.is_history_unconfirmed: Callable[[], bool] = lambda: False
         self.leader_name: str | None = None
         self.leadership_id = 0
         self._node_name = role.format_name(context.node_index)
@@ -206,6 +208,7 @@ class LedgerFollower:
             wait_ms,
             self._anchor.get_check(),
             self._anchor.is_provisional,
+            self.is_history_unconfirmed(),
         )
 
     async def _follow_replica(self, name: str) -> None:

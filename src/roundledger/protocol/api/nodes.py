@@ -106,6 +106,8 @@ class FollowRequest(CheckedMessage, frozen=True):
     anchor: StateCheck | None = None
     # The node has no stored anchor, and has yet to accept this ledger's history.
     is_provisional: bool = False
+    # The node has yet to compare the ledger with its archive, or has found a later round there.
+    is_history_unconfirmed: bool = False
 
 
 class FollowReply(CheckedReply, frozen=True):

@@ -79,6 +79,8 @@ class Aggregator:
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
         ledger.defer_first_anchor()
+        if archive:
+            ledger.is_history_unconfirmed = self._is_history_unconfirmed
         self._dataset = DatasetService(context, settings, ledger, dataset)
         held_stripes: list[Stripe] = []
         backlog = WriteBacklog(stripe_count=1)
@@ -134,6 +136,7 @@ class Aggregator:
     async def _run_member(self, member: GroupMember) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
+            tasks.create_task(member.guard.repeat_archive_check())
             tasks.create_task(self.mirror.run_publisher(member))
             if member.stripe.index == 0:
                 store, retry_ms = member.store, self._settings.retry_interval_ms
@@ -158,6 +161,10 @@ class Aggregator:
         is_following = self._is_started and self.ledger.is_current
         members = (member for member in self.members.values() if member.peers.is_member)
         return is_following and all(member.is_ready() for member in members)
+
+    def _is_history_unconfirmed(self) -> bool:
+        members = self.members.values()
+        return not self._is_started or any(member.guard.is_contradicted for member in members)
 
     def collect_metrics(self) -> dict[str, float]:
         totals = Counter(

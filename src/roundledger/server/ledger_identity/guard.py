@@ -126,7 +126,7 @@ class ForkGuard:
             self._acceptances.pop(request.node_name, None)
         else:
             self._anchors.pop(request.node_name, None)
-            if not request.is_provisional:
+            if not (request.is_provisional or request.is_history_unconfirmed):
                 self._acceptances[request.node_name] = self._find_latest_nonce()
         self._polls.notify()
 

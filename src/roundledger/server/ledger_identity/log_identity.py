@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 async def record_loss(disk: Disk, store: LogStore, may_have_held_log: bool) -> bool:
     """Call this before storing any entry. Return whether the loss marker exists."""
+    if not store.initial_state.outline.origin:  # Entries without a stamp would count as a copy.
+        await retry_operation(markers.STAMP_FILE_NAME, partial(markers.write_stamp, disk))
     if await asyncio.to_thread(markers.has_loss_marker, disk):
         return True
     if is_lost := may_have_held_log and not store.initial_state.outline.origin:

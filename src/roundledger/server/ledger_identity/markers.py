@@ -105,9 +105,9 @@ def write_anchor(disk: Disk, position: LogPosition) -> None:
 
 
 def is_copied_directory(disk: Disk) -> bool:
-    """A damaged stamp counts as a copy. Releases up to 0.3.0 wrote none, which does not."""
+    """A damaged stamp counts as a copy. So does a missing one: releases up to 0.3.0 wrote none."""
     stamp = Stamp(disk, STAMP_FILE_NAME)
-    return stamp.exists() and not stamp.is_original()
+    return not (stamp.exists() and stamp.is_original())
 
 
 def write_stamp(disk: Disk) -> None:
@@ -115,7 +115,7 @@ def write_stamp(disk: Disk) -> None:
 
 
 def mark_copied_directory(disk: Disk) -> None:
-    """Declare what `is_copied_directory` cannot detect, as in a copy of an earlier release."""
+    """Declare what `is_copied_directory` cannot detect, as in a snapshot of the volume."""
     Stamp(disk, STAMP_FILE_NAME).mark_as_copy()
 
 

@@ -51,6 +51,8 @@ from roundledger.server.replica.state.state_checks import StateChecker
 MIN_SHEDDING_HOST_COUNT = 1_000
 # While a plan has not committed for this long, nobody can challenge either.
 MAX_COMMIT_DELAY_MS = 1_000
+# It exceeds a client's longest backoff, and the time in which it then presents its certificate.
+MIN_FINALITY_DELAY_MS = 5_000
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +82,7 @@ class Leader:
         self.failed_check_count = 0
         self._signatures = signatures
         self._planner: Planner | None = None
+        self._min_finality_ms: int | None = None
         # Belongs to the term of `_planner`.
         self._entry_checker: EntryChecker
         # It changes when the owner adds or removes a referee.
@@ -101,7 +104,21 @@ class Leader:
             tasks.create_task(self._reveals.run())
             await self._lead_terms()
 
+    def _get_min_finality_ms(self) -> int:
+        """Return the ledger time until which this process finalizes nothing.
+
+        Its disk may be a snapshot, like all others. Running volunteers present their certificates
+        meanwhile. The first call, once the replica is available, fixes the time.
+        """
+        if self._min_finality_ms is None:
+            state = self._applier.state
+            delay_ms = max(MIN_FINALITY_DELAY_MS, state.policy.round_ms)
+            self._min_finality_ms = 0 if self._log.has_begun_ledger else state.time_ms + delay_ms
+        return self._min_finality_ms
+
     async def _lead_terms(self) -> None:
+        await self._applier.changes.wait_until(self._log.is_available, None)
+        self._get_min_finality_ms()
         while True:
             await self._applier.changes.wait_until(self._log.is_ready_leader, None)
             planner = self._get_planner()
@@ -218,7 +235,9 @@ class Leader:
             self._applier.verify_head()
             state, term = self._applier.state, self._log.term
             logger.info("leading term %d from log_index=%d", term, state.log_index)
-            self._planner = Planner(state, term, self._settings, self._beacons)
+            self._planner = Planner(
+                state, term, self._settings, self._beacons, self._get_min_finality_ms()
+            )
             draws = DrawChecker(state, partial(compute_beacon_value, state, self._beacons))
             self._entry_checker = EntryChecker(
                 self._signatures, self._planner.reports, draws, state.time_ms, get_monotonic_ms()

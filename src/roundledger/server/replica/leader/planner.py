@@ -66,7 +66,10 @@ class Planner:
         leadership_id: int,
         settings: ReplicaSettings,
         beacons: Sequence[BeaconChain],
+        min_finality_ms: int = 0,
     ) -> None:
+        """No round becomes final before the ledger time `min_finality_ms`."""
+        self._min_finality_ms = min_finality_ms
         self.leadership_id = leadership_id
         self.clock = LedgerClock(state.time_ms, state.policy.round_ms)
         self.reports = GroupReports(
@@ -263,7 +266,10 @@ class Planner:
         state, time_ms = self._state, self.clock.time_ms
         self.finality_blocker = None
         oldest = state.oldest_round
-        if (
+        if oldest and oldest.commit and time_ms < self._min_finality_ms:
+            message = "the leader has just started, and a volunteer may hold a later certificate"
+            self.finality_blocker = Blocker("cold_start", message)
+        elif (
             oldest is not None
             and oldest.seal_index is not None
             # The audit planner checks every contribution, and only then reveals the secret.
@@ -302,6 +308,7 @@ class Planner:
             return False
         deadlines_ms = chain(
             _iterate_deadlines_ms(state),
+            [self._min_finality_ms] if state.rounds else [],
             self._audits.iterate_deadlines_ms(),
             self._audits.iterate_takeovers_ms(),
         )
