@@ -17,6 +17,7 @@ from typing import TypeVar
 
 from roundledger.dispute.proofs import compute_next_state, reject_failures
 from roundledger.dispute.tile_search import TileSearch
+from roundledger.protocol.amendments import hash_training
 from roundledger.protocol.api.disputes import (
     Answer,
     ClaimsAnswer,
@@ -164,6 +165,10 @@ class Game:
     ) -> tuple[Digest, ...]:
         self._claims[party_index] = signed = _get_answer(answers, party_index, ClaimsAnswer).claim
         counts, digests = question.operation_counts, signed.body.state_digests
+        if signed.exclusions_digest != hash_training(self._program.training):
+            raise VerificationError(
+                f"the claim of party {party_index} names another training than its slot has"
+            )
         if (
             signed.body != TraceClaim(party_index, self._slot, question.step_index, counts, digests)
             or len(digests) != len(counts)

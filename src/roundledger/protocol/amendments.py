@@ -88,10 +88,15 @@ def hash_training(training: Training) -> Digest | None:
 
 
 def select_named_training(training: Training, round_number: int, digest: Digest | None) -> Training:
-    """Return the round's training, at the upper level if `digest` is its `hash_training`."""
+    """Return the round's training, at the upper level if `digest` is its `hash_training`.
+
+    A fraud proof that release 0.4.0 logged can name that level twice, which gives the same program.
+    """
     selected = select_training(training, round_number)
-    upper = (*selected, UPPER_LEVEL)
-    return upper if get_work_factor(upper) > 1 and digest == hash_training(upper) else selected
+    for upper in (*selected, UPPER_LEVEL), (*selected, UPPER_LEVEL, UPPER_LEVEL):
+        if get_work_factor(upper) > 1 and digest == hash_training(upper):
+            return upper
+    return selected
 
 
 def hash_pass_inputs(header_suffix: Digest | None, training: Training) -> Digest | None:
