@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from roundledger.ledger.audits.trials import list_trials, needs_trial
 from roundledger.ledger.state import LedgerState
-from roundledger.planning.trials import iterate_substitutes, must_await_trial
+from roundledger.planning.trials import must_await_trial
 from roundledger.protocol import entries
 from roundledger.protocol.probation import ProbationStatus, RequestTrial, Trial
 from tests.audits.test_presumptions import list_violations
@@ -78,12 +78,6 @@ def test_returned_key_needs_its_trial_as_a_substitute_too():
     script = create_returned_script()
     round_, header = script.state.open_round, script.build_header(1, executor_index=FAULTY)
     assert 1 in round_.host_indexes and must_await_trial(script.state, header.body, script.time_ms)
-
-
-def test_returned_key_substitutes_only_if_nobody_else_can():
-    state = create_returned_script().state
-    assert list(iterate_substitutes(state, [FAULTY, 1])) == [1]
-    assert list(iterate_substitutes(state, [FAULTY])) == [FAULTY]
 
 
 def test_key_has_one_trial_at_a_time_until_its_round_is_final():

@@ -95,9 +95,9 @@ def judge_upload(state: LedgerState, signed_header: SignedHeader) -> Admission:
         return Admission.OTHER_EXCLUSIONS
     if admission is Admission.ADMISSIBLE and header.executor_index in state.audits.pardons:
         records = state.rounds[header.slot.round_number].list_records(header.slot.host_index)
-        fakes = (i for i in records if i.finding in (Finding.FALSE, Finding.PRESUMED_FALSE))
-        if any(item.header == header for item in fakes):
+        findings = {item.finding for item in records if item.header == header}
+        if Finding.FALSE in findings:
             return Admission.DISPROVED
-        if is_replayable(state, header):
+        if Finding.PRESUMED_FALSE in findings or is_replayable(state, header):
             return Admission.UNCHECKED
     return admission

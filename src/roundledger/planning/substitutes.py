@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import Floats, Integers
 from roundledger.ledger.table.views import get_contribution
@@ -208,13 +209,15 @@ class SubstitutePlanner:
             np.fromiter(map(members.__contains__, indexes), bool)
             for members in (self._timed_out, used_indexes, newest.get_filled_hosts())
         )
+        awaits_trial = np.fromiter(map(needs_trial, repeat(state), indexes), bool)
         # A draw from 1 to 2, so that the fastest keys do not get every slot.
         hashes = np.fromiter(map(hash, zip(repeat(round_.open_index), indexes)), np.int64)
         ranks = (1 + hashes % 1024 / 1024) * timeouts_ms
         if newest is state.open_round:  # A key's own slot, if it has one, comes first.
             ranks += state.policy.round_ms * ~has_delivered
-        columns = np.array(indexes, np.int64), has_timed_out | costs_audits, timeouts_ms
-        order = np.lexsort((columns[0], ranks, costs_audits, has_timed_out))
+        is_last_resort = has_timed_out | awaits_trial | costs_audits
+        columns = np.array(indexes, np.int64), is_last_resort, timeouts_ms
+        order = np.lexsort((columns[0], ranks, costs_audits, awaits_trial, has_timed_out))
         return zip(*(column[order].tolist() for column in columns), strict=True)
 
 

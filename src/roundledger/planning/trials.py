@@ -1,6 +1,6 @@
 """Which headers the leader withholds until the referee has confirmed their executor's work."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.conditions import count_delivered_slots
@@ -23,7 +23,5 @@ def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
 
 def iterate_substitutes(
     state: LedgerState, candidates: Iterable[ParticipantIndex]
-) -> Iterator[ParticipantIndex]:
-    """Omit the keys that await a trial, unless no other is live."""
-    indexes = list(candidates)
-    yield from [index for index in indexes if not needs_trial(state, index)] or indexes
+) -> Iterable[ParticipantIndex]:
+    return candidates

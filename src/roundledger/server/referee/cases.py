@@ -14,7 +14,11 @@ from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
-from roundledger.server.referee.struck_work import list_presumed_headers, list_unchecked_work
+from roundledger.server.referee.struck_work import (
+    list_presumed_headers,
+    list_readmissible_headers,
+    list_unchecked_work,
+)
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
@@ -109,6 +113,7 @@ def list_cases(
     cases = chain(
         *map(share.order_cases, urgent_groups),
         replayable,
+        map(build_case, list_readmissible_headers(state)),
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(map(build_case, iterate_skipped_audits(state)), MAX_AUDIT_CASES),
         suspected,

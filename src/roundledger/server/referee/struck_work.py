@@ -7,6 +7,7 @@ round, which all struck work shares. See journal/presumed-fakes.md.
 from statistics import fmean
 from typing import NamedTuple
 
+from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.audits.hooks import list_liable_auditors
 from roundledger.ledger.bases import find_first_influenced_round
 from roundledger.ledger.duties import list_struck_checks
@@ -63,6 +64,20 @@ def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
         for round_ in state.rounds.values()
         for item in round_.struck.values()
         if item.finding is Finding.PRESUMED_FALSE and list_liable_auditors(state, item)
+    ]
+
+
+def list_readmissible_headers(state: LedgerState) -> list[SignedHeader]:
+    """Return the presumed fakes whose executors have returned, and may fill their slots again.
+
+    An honest executor computes the same header again, and its upload waits for the verdict.
+    """
+    return [
+        item.signed_header
+        for round_ in state.open_rounds
+        for item in round_.struck.values()
+        if item.finding is Finding.PRESUMED_FALSE
+        and judge_header(state, item.header) is Admission.ADMISSIBLE
     ]
 
 
