@@ -20,8 +20,9 @@ HOST, PARTNER, HONEST_HOST, AUDITOR = range(4)
 FAKE_ROUND = 2
 
 
-def create_paced_cluster():
+def create_paced_cluster(recipe=None):
     return create_cluster(
+        recipe=recipe,
         policy_type=PolicyV2,
         replica_count=1,
         start_host_count=2,

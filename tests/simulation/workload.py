@@ -200,7 +200,11 @@ async def pardon_offender(injector):
 
 async def amend_audit_policy(injector):
     injector.record_fault("amendment")
-    await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
+    try:
+        await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
+    except InvalidRequestError as error:
+        if "a version 1 run would apply the weaker" not in str(error):
+            raise
 
 
 async def amend_timing(injector):

@@ -90,7 +90,7 @@ def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Bl
             "struck",
             f"a referee must re-execute {unchecked_count} struck updates of round {number}",
         )
-    remaining_ms = round_.window_start_ms + state.policy.window_ms - time_ms
+    remaining_ms = round_.window_start_ms + state.get_window_ms(round_) - time_ms
     if blocker := audit_hooks.find_audit_blocker(state, round_, is_window_open=remaining_ms > 0):
         return blocker
     if remaining_ms > 0:

@@ -10,6 +10,7 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import nodes, orders
 from roundledger.protocol.groups import PlaceStripes
+from roundledger.protocol.manifest import AuditPolicy, Coverage
 from roundledger.protocol.profiles import SetProfileVisibility
 from roundledger.protocol.signatures import Signed
 
@@ -79,11 +80,33 @@ def _check_withdrawn_trust(state: LedgerState, action: orders.Action) -> None:
             )
 
 
+def _check_version_1_policy(state: LedgerState, policy: AuditPolicy) -> None:
+    """Each seal of a version 1 run adopts the latest policy, also the seal after a rollback."""
+    if state.rules.draws_at_acceptance or not state.rounds:
+        return
+    current = state.audits.policy
+    weakened = {
+        "sample_ppm": policy.sample_ppm < current.sample_ppm,
+        "repeat_ppm": policy.repeat_ppm < current.repeat_ppm,
+        "screen_count": policy.screen_count < current.screen_count,
+        "coverage": current.coverage not in (Coverage.NONE, policy.coverage),
+        "coverage_rounds": policy.coverage_rounds > current.coverage_rounds,
+    }
+    if names := [name for name, is_weakened in weakened.items() if is_weakened]:
+        raise RejectedCommandError(
+            f"a version 1 run would apply the weaker {' and '.join(names)} to rounds that have "
+            f"opened, and round {state.last_opened_round} is not final; run `roundledger pause`, "
+            "wait until every round is final, and repeat the order"
+        )
+
+
 def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> None:
     """Replicas check this before they log an order. The transition has only `check_order`."""
     action = signed_order.body.action
     _check_withdrawn_trust(state, action)
     check_order(state, signed_order)
+    if isinstance(action, orders.AmendAuditPolicy):
+        _check_version_1_policy(state, action.policy)
     if isinstance(action, orders.AmendSchedule):
         try:
             action.schedule.check_peak(state.manifest.recipe.optimizer.rate_shift)

@@ -87,6 +87,8 @@ class Round(Struct):
     seal_index: LogIndex | None = None
     commit: CommittedRound | None = None
     window_start_ms: int | None = None
+    # The longer of the challenge windows at its first opening and at `window_start_ms`.
+    window_ms: int = 0
     loss_micronats: int | None = None
 
     @property

@@ -58,6 +58,7 @@ def open_round(state: LedgerState, round_number: RoundNumber) -> None:
         upper_level = build_upper_level(state, round_number)
         audits = audit_hooks.create_round_audits(state, round_number)
         state.rounds[round_number] = Round(round_number, audits, base, upper_level)
+        state.rounds[round_number].window_ms = state.policy.window_ms
     round_ = state.rounds[round_number]
     advance_phase(round_, RoundEvent.OPEN)
     if round_.base_digest != base.digest:
@@ -161,6 +162,7 @@ def commit_round(
     )
     if round_.window_start_ms is None:
         round_.window_start_ms = state.time_ms
+        round_.window_ms = max(round_.window_ms, state.policy.window_ms)
 
 
 def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:

@@ -274,6 +274,10 @@ class LedgerState(Struct):
         if 0 < self.policy.divergence_loss_count <= self.losses.excess_count:
             self.is_paused = self.losses.is_diverged = True
 
+    def get_window_ms(self, round_: Round) -> int:
+        """Return the challenge window of `round_`. A longer one applies at once."""
+        return max(self.policy.window_ms, round_.window_ms if self.rules.keeps_windows else 0)
+
     def list_schedules(self, round_number: int) -> list[Schedule]:
         """Return the amended schedules under which every commit of `round_number` is derived."""
         return self.amended_schedules[: bisect_right(self.schedule_first_rounds, round_number)]

@@ -23,7 +23,8 @@ def find_incident_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
         or state.head_round < state.last_opened_round
         or time_ms >= state.last_deadline_ms + MAX_PAUSE_ROUNDS * round_ms
         or time_ms >= state.rollbacks[-1].time_ms + QUIET_ROUNDS * round_ms
-        or time_ms < oldest.window_start_ms + state.policy.window_ms + OVERDUE_ROUNDS * round_ms
+        or time_ms
+        < oldest.window_start_ms + state.get_window_ms(oldest) + OVERDUE_ROUNDS * round_ms
         or all(item.finding for item in oldest.struck.values())
     ):
         return None

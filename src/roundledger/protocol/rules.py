@@ -67,6 +67,10 @@ class Rules:
     # The leader can raise the share of repeats above that of the audit policy.
     raises_repeat_rate: bool = False
 
+    # From revision 3 on.
+    # No order shortens the challenge window with which a round has opened or committed.
+    keeps_windows: bool = False
+
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
 # Neither do suspicions, which no earlier release logs.
@@ -108,4 +112,5 @@ REVISION_2 = replace(
 )
 REVISION_3 = replace(
     REVISION_2,
+    keeps_windows=True,
 )

@@ -187,6 +187,8 @@ class Round(Struct):
     seal_index: LogIndex | None = None
     commit: CommittedRound | None = None
     window_start_ms: int | None = None
+    # The longer of the challenge windows at its first opening and at `window_start_ms`.
+    window_ms: int = 0
     loss_micronats: int | None = None
 
     @property
@@ -444,6 +446,10 @@ class LedgerState(Struct):
         self.losses.add_loss(loss)
         if 0 < self.policy.divergence_loss_count <= self.losses.excess_count:
             self.is_paused = self.losses.is_diverged = True
+
+    def get_window_ms(self, round_: Round) -> int:
+        """Return the challenge window of `round_`. A longer one applies at once."""
+        return max(self.policy.window_ms, round_.window_ms if self.rules.keeps_windows else 0)
 
     def list_schedules(self, round_number: int) -> list[Schedule]:
         """Return the amended schedules under which every commit of `round_number` is derived."""

@@ -101,7 +101,8 @@ class AuditRules:
         self, attempt: RoundAttempt, log_index: int, time_ms: int
     ) -> Iterator[Violation]:
         elapsed_ms = time_ms - (attempt.window_start_ms or 0)
-        if elapsed_ms < self._timeline.states[-1].terms.window_ms:
+        kept_ms = attempt.window_ms if self._timeline.revision_3_index < log_index else 0
+        if elapsed_ms < max(kept_ms, self._timeline.states[-1].terms.window_ms):
             yield Violation(Check.CHALLENGE_WINDOW, f"only {elapsed_ms} ms of its window elapsed")
         # A substitute of an earlier attempt still takes part, unless it was convicted.
         contributions = self._timeline.iterate_round_contributions(attempt.round_number)

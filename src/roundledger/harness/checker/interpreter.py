@@ -235,6 +235,7 @@ class LedgerInterpreter:
             self._report_violations(f"round {round_number} opened", violations)
             policy = self._terms.audit_policy
             attempt = RoundAttempt(timeline.run, round_number, base, log_index, log_index, policy)
+            attempt.window_ms = self._terms.window_ms
         else:
             attempt = timeline.attempts[round_number][-1].build_successor(log_index, base)
         round_ms = self._terms.round_ms
@@ -292,6 +293,7 @@ class LedgerInterpreter:
         accept_indexes = [accepted.accept_index for accepted in attempt.slots.values()]
         if max(accept_indexes, default=0) >= max(commit_indexes, default=0):
             attempt.window_start_ms = self._time_ms
+            attempt.window_ms = max(attempt.window_ms, self._terms.window_ms)
 
     def _finalize_round(self, seal_index: int) -> None:
         log_index = self._log_index

@@ -104,6 +104,8 @@ class RoundAttempt:
     seal_index: int = NEVER
     commit: CommittedRound | None = None
     window_start_ms: int | None = None
+    # The longest window in force at the round's first opening and at each start of its window.
+    window_ms: int = 0
     screened_hosts: tuple[int, ...] | None = None
     final_index: int = NEVER
     abandon_index: int = NEVER

@@ -127,7 +127,7 @@ class TimeoutPlanner:
         state, policy = self._state, self._state.policy
         if round_.window_start_ms is None or not is_fully_audited(state, round_):
             return False
-        return round_.window_start_ms + policy.window_ms - time_ms <= policy.round_ms
+        return round_.window_start_ms + state.get_window_ms(round_) - time_ms <= policy.round_ms
 
     def _has_stragglers(self, round_: Round) -> bool:
         """Return whether a few audits of `round_` are about to hold the run at its bound."""

@@ -27,7 +27,7 @@ def list_last_audits(state: LedgerState) -> list[SignedHeader]:
     if not round_ or round_.window_start_ms is None:
         return []
     sample_count = round_.contribution_count * round_.audits.policy.sample_ppm / MILLION
-    is_overdue = state.time_ms >= round_.window_start_ms + state.policy.window_ms
+    is_overdue = state.time_ms >= round_.window_start_ms + state.get_window_ms(round_)
     pending_count = round_.audits.count_members(RowSet.REQUIRED)
     if not (is_overdue and 0 < pending_count <= MAX_LAST_AUDIT_SHARE * sample_count):
         return []
