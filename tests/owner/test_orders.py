@@ -58,8 +58,8 @@ def test_order_succeeds_only_while_its_effect_holds():
                 (orders.Revoke((0,)), orders.Reinstate((0,))),
                 (orders.Pause(), orders.Resume()),
                 (
-                    orders.AmendAuditPolicy(replace(policy, screen_count=1)),
-                    orders.AmendAuditPolicy(policy),
+                    orders.AmendAuditPolicy(replace(policy, screen_count=11)),
+                    orders.AmendAuditPolicy(replace(policy, screen_count=12)),
                 ),
                 (orders.Resume(), orders.EndRun()),
             ],
