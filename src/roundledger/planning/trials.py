@@ -1,12 +1,9 @@
 """Which headers the leader withholds until the referee has confirmed their executor's work."""
 
-from collections.abc import Iterable
-
 from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.conditions import count_delivered_slots
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.identifiers import ParticipantIndex
 
 
 def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
@@ -19,9 +16,3 @@ def must_await_trial(state: LedgerState, header: Header, time_ms: int) -> bool:
     round_ = state.rounds[header.slot.round_number]
     is_needed = count_delivered_slots(state, round_) < state.policy.min_contributions
     return not (is_needed and time_ms >= round_.deadline_ms)
-
-
-def iterate_substitutes(
-    state: LedgerState, candidates: Iterable[ParticipantIndex]
-) -> Iterable[ParticipantIndex]:
-    return candidates

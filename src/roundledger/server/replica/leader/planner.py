@@ -23,7 +23,7 @@ from roundledger.planning.intervals import compute_entry_spacing_ms, scale_timeo
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
-from roundledger.planning.trials import iterate_substitutes, must_await_trial
+from roundledger.planning.trials import must_await_trial
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.reads import Blocker
@@ -287,7 +287,7 @@ class Planner:
     def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
         for packed in self._presences.remove_expired(now_ms):
             self._audits.remove_presence(unpack_presence(packed))
-        candidates = iterate_substitutes(self._state, self._presences.iterate_substitutes())
+        candidates = self._presences.iterate_substitutes()
         if now_ms >= self._next_audit_plan_ms:
             self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
             is_reconnecting = now_ms < self._reconnect_end_ms
@@ -324,5 +324,5 @@ def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
         yield open_round.opened_ms + policy.substitute_timeout_ms
     for round_ in state.rounds.values():
         if round_.window_start_ms is not None:
-            yield round_.window_start_ms + policy.window_ms
+            yield round_.window_start_ms + state.get_window_ms(round_)
     yield from (item.expiry_ms for item in state.audits.presumed_passes)
