@@ -75,7 +75,9 @@ def check_pending_rechecks(
 
     `due_slots` are the (round number, host index) of rechecks that the leader has yet to request.
     """
+    audited = (item.target.header.body.slot for item in state.audits.final_audits.values())
     slots = {*due_slots, *list_requested_rechecks(state)}
+    slots.update((slot.round_number, slot.host_index) for slot in audited)
     for readers in action.readers:
         if any((readers.round_number, index) in slots for index in readers.host_indexes):
             raise _build_referee_error(readers.round_number)
@@ -84,6 +86,8 @@ def check_pending_rechecks(
 def check_unlisted_cases(state: LedgerState) -> None:
     """A removal lists no abandoned or unfilled slot. This is no rule of the transition either."""
     headers = [dispute.header for dispute in state.disputes if not dispute.is_final]
+    presumed = (item for item in state.audits.presumed_passes if state.time_ms < item.expiry_ms)
+    headers += (i.header.body for i in presumed if not has_removed_data(state, i.header.body.slot))
     for header in (*headers, *(proof.first.body for proof in state.suspicions)):
         if header.slot.round_number < state.exclusions[-1].first_round:
             raise _build_referee_error(header.slot.round_number)

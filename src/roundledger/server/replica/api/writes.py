@@ -42,6 +42,7 @@ from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.api.proposal_batches import ProposalBatches
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.entry_checks import SignatureCache
+from roundledger.server.replica.leader.final_audits import build_reader_rechecks
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
 from roundledger.server.replica.request_checks import check_request
 from roundledger.server.replica.state.applier import Applier
@@ -131,6 +132,8 @@ class WriteService:
         command = entries.ApplyOrder(order)
 
         async def build_command() -> Command | None:
+            if isinstance(order.body.action, RemoveData):
+                await self._recheck_readers(order.body.action)
             if not needs_entry(self._state, order):
                 return None
             verify_authorization(self._run, authorized)
@@ -228,6 +231,15 @@ class WriteService:
         final_request = ProposeRequest(command)
         verify_checksum(request)
         return await self._cluster.call_leader(LEADER_PROPOSE, final_request)
+
+    async def _recheck_readers(self, removal: RemoveData) -> None:
+        """Raise until the referee has re-executed the readers that await a final audit."""
+        state = self._state
+        due = await build_reader_rechecks(state, removal, self._final_rounds, self.load_final_slot)
+        if added := tuple(item for item in due if can_request_recheck(state, item.header.body)):
+            await self._propose(RequestRechecks(added))
+        slots = (item.header.body.slot for item in due)
+        check_pending_rechecks(state, removal, ((i.round_number, i.host_index) for i in slots))
 
     async def _check_rechecks(self, command: RequestRechecks) -> None:
         """No verdict could end the recheck of a header that its final round does not hold."""
