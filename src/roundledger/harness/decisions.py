@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from roundledger.harness.checker.inputs import Decision
+from roundledger.ledger.audits.final_audits import find_final_audit
 from roundledger.ledger.state import Contribution, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol import entries
@@ -28,6 +29,8 @@ class DecisionReader:
         earlier_passes, earlier_offenders = self._count_passes(command), set(state.convictions)
         passes = command.passes if isinstance(command, entries.RecordPasses) else ()
         earlier_answers = self._count_answers(passes)
+        bodies = (item.body for item in passes)
+        final_passes = frozenset(item for item in bodies if find_final_audit(state, item))
         outcome = apply_entry(state, encoded_entry)
         if isinstance(command, entries.Accept):
             found = filter(None, (state.find_contribution(item.body) for item in command.headers))
@@ -40,6 +43,7 @@ class DecisionReader:
             counted_passes=frozenset(self._count_passes(command) - earlier_passes),
             answered_passes=frozenset(self._count_answers(passes) - earlier_answers),
             upper_hosts=frozenset(upper_level.host_indexes if upper_level else ()),
+            final_passes=final_passes,
         )
 
     def _count_answers(self, passes: Iterable[Signed[AuditPass]]) -> Counter[tuple[int, int]]:

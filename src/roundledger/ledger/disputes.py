@@ -4,7 +4,11 @@ from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.amendments import check_header_level, select_header_training
 from roundledger.ledger.audits import hooks as audit_hooks
-from roundledger.ledger.audits.final_audits import discard_settled_audits, has_final_audit
+from roundledger.ledger.audits.final_audits import (
+    discard_settled_audits,
+    has_final_audit,
+    list_final_passers,
+)
 from roundledger.ledger.audits.pardons import (
     is_pardoned,
     is_replayable,
@@ -53,7 +57,8 @@ def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[Particip
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
     for contribution in list_header_records(state, header):
         auditors.update(audit_hooks.list_liable_auditors(state, contribution))
-    return tuple(sorted(auditors.union(list_presumed_passers(state, header))))
+    auditors.update(list_presumed_passers(state, header), list_final_passers(state, header))
+    return tuple(sorted(auditors))
 
 
 def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:

@@ -70,6 +70,8 @@ class Rules:
     # From revision 3 on.
     # No order shortens the challenge window with which a round has opened or committed.
     keeps_windows: bool = False
+    # A final audit needs two passes, and the first one's signer is liable.
+    repeats_final_audits: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -112,5 +114,6 @@ REVISION_2 = replace(
 )
 REVISION_3 = replace(
     REVISION_2,
+    repeats_final_audits=True,
     keeps_windows=True,
 )

@@ -13,7 +13,11 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.progress import get_local_steps
 from tests.oracle.frozen.audits import hooks as audit_hooks
-from tests.oracle.frozen.audits.final_audits import discard_settled_audits, has_final_audit
+from tests.oracle.frozen.audits.final_audits import (
+    discard_settled_audits,
+    has_final_audit,
+    list_final_passers,
+)
 from tests.oracle.frozen.audits.pardons import (
     is_pardoned,
     is_replayable,
@@ -56,7 +60,8 @@ def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[Particip
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
     for contribution in _list_contributions(state, header):
         auditors.update(audit_hooks.list_liable_auditors(state, contribution))
-    return tuple(sorted(auditors.union(list_presumed_passers(state, header))))
+    auditors.update(list_presumed_passers(state, header), list_final_passers(state, header))
+    return tuple(sorted(auditors))
 
 
 def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Set
 from typing import NamedTuple
 
+from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header
 
 
@@ -21,6 +22,8 @@ class Decision(NamedTuple):
     answered_passes: frozenset[tuple[int, int]] = frozenset()
     # The hosts with an upper slot in the round that it opens.
     upper_hosts: frozenset[int] = frozenset()
+    # The passes that answered the audits of a convicted key's final work.
+    final_passes: frozenset[AuditPass] = frozenset()
 
 
 class GroundTruth(NamedTuple):

@@ -80,6 +80,7 @@ class LedgerInterpreter:
                 self._convict_offenders(self._related.judge_convictions(decision, log_index))
             if not decision.is_rejected:
                 self._probations.apply_command(command, decision.offenders, log_index)
+                self._probations.record_final_passes(decision.final_passes, log_index)
             self._rollbacks.roll_back(log_index, self._time_ms)
         attempts = timeline.lineage[self._final_round :]
         state = State(

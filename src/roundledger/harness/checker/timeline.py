@@ -97,6 +97,10 @@ class Timeline:
         self.offered_probations: set[int] = set()
         # The log index at which each final header was first named for another audit.
         self.final_audit_indexes: dict[Header, int] = {}
+        # By header digest: the keys that have passed a final audit which still needs another pass.
+        self.final_passers: dict[Digest, set[int]] = {}
+        # The header digests of the final audits that passes have ended.
+        self.passed_final_audits: set[Digest] = set()
 
     def add_attempt(self, attempt: RoundAttempt) -> None:
         if attempt.round_number == len(self.attempts):

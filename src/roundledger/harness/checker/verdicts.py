@@ -9,7 +9,7 @@ from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Advisory
 
@@ -132,6 +132,14 @@ class VerdictRules:
             self._audits.unchecked_winners[header] = {item.challenger_index for item in challenges}
             return required, set()
 
+        digest = hash_header(self._timeline.run.run_id, header)
+        final_passers = frozenset(self._timeline.final_passers.pop(digest, ()))
+        if is_proved_false(verdict):
+            required |= final_passers
+            self._record_disproved_passes(final_passers, header, offenders, log_index)
+            self._timeline.false_pass_convictions.update(
+                (index, log_index) for index in (final_passers & offenders) - signers
+            )
         self._settle_header(header)
         is_trial = header in self._timeline.trial_indexes and not is_proved_false(verdict)
         if is_trial and self._timeline.is_on_probation(header.executor_index, log_index):

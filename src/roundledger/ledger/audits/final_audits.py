@@ -115,12 +115,34 @@ def find_final_audit(state: LedgerState, audit_pass: AuditPass) -> FinalAudit | 
     return audit if is_answered else None
 
 
+def record_final_pass(state: LedgerState, audit_pass: AuditPass) -> None:
+    """After the first pass, the next reveal draws a second auditor."""
+    if not (audit := find_final_audit(state, audit_pass)):
+        return
+    round_number = audit.target.header.body.slot.round_number
+    is_second = any(
+        index in state.active_auditors and not is_round_pardoned(state, index, round_number)
+        for index in audit.passer_indexes
+    )
+    if is_second or not state.rules.repeats_final_audits:
+        del state.audits.final_audits[audit_pass.header_digest]
+    else:
+        audit.passer_indexes += (audit_pass.auditor_index,)
+        audit.auditor_index = None
+
+
+def list_final_passers(state: LedgerState, header: Header) -> list[ParticipantIndex]:
+    audits = (i for i in state.audits.final_audits.values() if i.target.header.body == header)
+    return [index for audit in audits for index in audit.passer_indexes]
+
+
 def _draw_auditor(
     state: LedgerState, ready: list[ParticipantIndex], share_ends: Integers, audit: FinalAudit
 ) -> ParticipantIndex | None:
     header, participants = audit.target.header.body, state.participants
     slot = header.slot
-    party_indexes = (slot.host_index, header.executor_index, *audit.target.passer_indexes)
+    passer_indexes = audit.target.passer_indexes + audit.passer_indexes
+    party_indexes = (slot.host_index, header.executor_index, *passer_indexes)
     party_keys = [participants[index].audits.invite_key for index in party_indexes]
 
     def is_candidate(index: ParticipantIndex) -> bool:

@@ -8,7 +8,7 @@ import numpy as np
 
 from roundledger.ledger.audits.coverage import extend_coverage
 from roundledger.ledger.audits.eligibility import may_audit
-from roundledger.ledger.audits.final_audits import find_final_audit
+from roundledger.ledger.audits.final_audits import find_final_audit, record_final_pass
 from roundledger.ledger.audits.lifecycle import (
     discard_audit,
     is_counted_assignment,
@@ -155,8 +155,7 @@ def record_passes(state: LedgerState, signed_passes: Sequence[Signed[AuditPass]]
         answered_indexes = table.list_indexes(auditors[statuses == Status.ASSIGNED.value])
         lapsed.update(dict.fromkeys(lapsed.keys() & answered_indexes, True))
     for offset in np.flatnonzero(statuses == MISSING) if state.audits.final_audits else ():
-        if find_final_audit(state, passes[offset]):
-            del state.audits.final_audits[passes[offset].header_digest]
+        record_final_pass(state, passes[offset])
 
 
 @rule

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.audits.pardons import list_replayable_records
-from roundledger.ledger.audits.presumed_passes import list_presumed_passes
+from roundledger.ledger.audits.presumed_passes import RETAINED_ROUND_COUNT, list_presumed_passes
 from roundledger.ledger.audits.trials import list_trials
 from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
@@ -85,7 +85,7 @@ def list_cases(
         case = Case(dispute.challenge.body.header, dispute.stripe_weights)
         disputed[_rank_dispute(state, dispute)].append(case)
     passed = (item.header for item in influential if item.has_pass)
-    holding = map(build_case, (*passed, *list_last_audits(state)))
+    holding = [*map(build_case, (*passed, *list_last_audits(state))), *_list_expiring_cases(state)]
     urgent_groups = (
         (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
@@ -123,6 +123,13 @@ def list_cases(
         islice(share.order_cases(presumed), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
+
+
+def _list_expiring_cases(state: LedgerState) -> list[Case]:
+    """Return the presumed passes with half of their time left, which no load may make expire."""
+    max_expiry_ms = state.time_ms + RETAINED_ROUND_COUNT // 2 * state.policy.round_ms
+    expiring = [item for item in list_presumed_passes(state) if item.expiry_ms <= max_expiry_ms]
+    return [Case(item.header, item.stripe_weights) for item in expiring[:MAX_AUDIT_CASES]]
 
 
 def _rank_dispute(state: LedgerState, dispute: Dispute) -> _Urgency:

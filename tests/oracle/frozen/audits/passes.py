@@ -11,7 +11,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.signatures import Signed
 from tests.oracle.frozen.audits.coverage import extend_coverage
 from tests.oracle.frozen.audits.eligibility import may_audit
-from tests.oracle.frozen.audits.final_audits import find_final_audit
+from tests.oracle.frozen.audits.final_audits import find_final_audit, record_final_pass
 from tests.oracle.frozen.audits.lifecycle import discard_audit, refresh_audit, remove_assignment
 from tests.oracle.frozen.audits.pardons import is_round_pardoned
 from tests.oracle.frozen.audits.state import Audit
@@ -99,8 +99,7 @@ def record_passes(state: LedgerState, passes: Sequence[Signed[AuditPass]]) -> No
             round_number = contribution.header.slot.round_number
             contribution.audits.voided_indexes += (index,)
         else:
-            if find_final_audit(state, audit_pass):
-                del state.audits.final_audits[audit_pass.header_digest]
+            record_final_pass(state, audit_pass)
             continue
         if withdrawn := state.rounds[round_number].audits.withdrawn.get(audit_pass.contribution_id):
             withdrawn.auditor_indexes.pop(index, None)  # So that a replay logs nothing.

@@ -256,6 +256,8 @@ class FinalAudit(Struct):
     drawn_ms: int = 0
     # The latest draw found no auditor.
     needs_referee: bool = False
+    # The keys that have passed it since finality.
+    passer_indexes: tuple[ParticipantIndex, ...] = ()
 
 
 class AuditState(Struct):
