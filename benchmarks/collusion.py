@@ -50,7 +50,7 @@ class CollusionModel(RefereeSimulation):
         colluder_duty: float = COLLUDER_DUTY,
     ) -> None:
         self.has_high_leverage = False
-        # Whether the repeat rate stays at the policy's, the most that withholding can achieve.
+        # Whether the repeat rate stays at the policy's, as far above the replicas' limit.
         self.pins_repeat_rate = False
         # Slow keys can give only a lower slot a spare audit.
         self.fakes_upper_slots = True
@@ -197,6 +197,7 @@ class CollusionModel(RefereeSimulation):
 def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     workload = replace(WORKLOAD, upper_step_factor=options.upper_step_factor)
+    workload = replace(workload, duties=tuple(options.slowdown * i for i in workload.duties))
     if spread := options.speed_spread:
         exponents = np.linspace(-1, 0, SPEED_CLASS_COUNT).tolist()
         duties = tuple(max(workload.duties) * spread**exponent for exponent in exponents)
@@ -215,6 +216,8 @@ def run_seed(options, seed: int) -> Counter:
         convicted_keys=len(set(list_offenders(model.state))),
         returned_keys=len(model.state.audits.pardons),
         rounds=model.state.final_round,
+        committed_rounds=model.state.head_round,
+        round_lengths=model.time_ms / model.state.policy.round_ms,
     )
     return model.counts + totals
 
@@ -231,7 +234,8 @@ def main() -> None:
     parser.add_argument("--high-leverage", action="store_true", help="screens select every fake")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
     parser.add_argument("--colluder-duty", type=float, help="the time that they show for an audit")
-    parser.add_argument("--pin-repeat-rate", action="store_true", help="the worst withholding")
+    parser.add_argument("--pin-repeat-rate", action="store_true", help="at repeat_rate")
+    parser.add_argument("--slowdown", type=float, default=1, help="of each honest key's execution")
     parser.add_argument("--speed-spread", type=float, help="log-uniform, instead of fleet.toml's")
     parser.add_argument("--upper-step-factor", type=int, default=1, help="of the upper work level")
     parser.add_argument("--lower-fakes", action="store_true", help="colluders keep the lower level")
@@ -246,6 +250,7 @@ def main() -> None:
         "max_fakes_finalized": max(item["fakes_finalized"] for item in results),
         "presumed_fakes": total["presumed_fakes"] / options.seeds,
         "repeat_rate": total["repeat_ppm"] / total["rounds"] / MILLION,
+        "pace": total["committed_rounds"] / total["round_lengths"],
         "timed_draws": total["timed_draws"],
         "partner_rate": total["partner_draws"] / max(1, total["timed_draws"]),
     }

@@ -1,11 +1,17 @@
-"""Idle capacity raises the share of required repeats."""
+"""Every pass is repeated, up to the replicas' limit on added audits."""
+
+from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.modelled_referee import RefereeSimulation
 from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.table.layout import RowSet
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.setup.settings import RunSettings
+from roundledger.planning.audits.auditors import WEIGHT_PER_AUDIT
 from roundledger.planning.audits.repeats import compute_optional_rate, select_repeat_ppm
 from roundledger.protocol import entries
 from roundledger.protocol.draws import RepeatRate, SetRepeatRate
@@ -62,13 +68,13 @@ def run_idle_rounds(script, round_count):
     return [round_.audits.policy.repeat_ppm for round_ in script.state.rounds.values()]
 
 
-def test_rate_falls_at_once_when_required_audits_are_late():
+def test_late_audits_do_not_lower_the_rate():
     script = create_script()
-    assert run_idle_rounds(script, 6)[-1] >= 500_000
-    for _ in range(3):
+    for _ in range(5):
         script.run_rounds()
     script.run_planner()
-    assert script.open_round().audits.policy.repeat_ppm == BASE_PPM
+    assert script.state.table.count_members(RowSet.REQUIRED) == 5 * 8
+    assert script.open_round().audits.policy.repeat_ppm == MILLION
 
 
 def test_few_keys_that_stall_do_not_lower_the_rate():
@@ -99,42 +105,53 @@ def test_passes_while_ledger_time_stands_still_show_no_higher_speed(counts_gaps)
                 if audit := script.state.audits.pending.get(task.contribution_id):
                     script.pass_audit(audit, index)
         script.close_round()
-    assert (script.state.audits.pool.repeat_ppm > BASE_PPM) != counts_gaps
+    assert (max(script.state.audits.pool.weights.values()) > 5 * WEIGHT_PER_AUDIT) != counts_gaps
 
 
 def test_idle_auditors_pass_every_contribution_twice():
     script = create_script()
-    rates = run_idle_rounds(script, 12)
-    assert rates[-1] == MILLION and max(np.diff(rates)) == 100_000
-    newest = script.state.rounds[12]
-    assert {len(item.audits.auditor_indexes) for item in newest.iterate_contributions()} == {2}
+    script.run_planner()
+    assert set(run_idle_rounds(script, 12)) == {MILLION}
+    for round_ in script.state.rounds.values():
+        assert {len(item.audits.auditor_indexes) for item in round_.iterate_contributions()} == {2}
     script.settle_rounds()
     assert script.state.final_round == 12 and not list_violations(script, None)
 
 
-def select_rate(script, capacities, host_count=20):
-    auditors = script.state.table.find_participants(script.auditors[: len(capacities)])
-    return select_repeat_ppm(script.state, auditors, np.array(capacities), host_count, 2.5 / 20)
-
-
-def test_rate_follows_the_capacity_and_one_key_changes_it_by_its_cap_at_most():
-    script = create_script(auditor_count=20)
-    assert [select_rate(script, [count] * 20) for count in (1.5, 2.2, 3)] == [0, 500_000, MILLION]
-    assert select_rate(script, [1000] + [2.2] * 19) == 650_000
-    assert select_rate(script, [0] + [2.2] * 19) == 450_000
-
-
-def test_rate_stays_when_few_operators_would_leave_the_repeats_to_the_referee():
+@pytest.mark.parametrize(("operator_count", "expected_ppm"), [(3, BASE_PPM), (4, MILLION)])
+def test_few_operators_do_not_leave_the_repeats_to_the_referee(operator_count, expected_ppm):
     script = create_script(auditor_count=20)
     keys = script.state.table.participants["invite_key"]
     rows = script.state.table.find_participants(script.auditors)
-    keys[rows] = keys[rows[np.arange(20) % 3]]
-    assert select_rate(script, [100] * 20) == 0
+    keys[rows] = keys[rows[np.arange(20) % operator_count]]
+    script.run_rounds()
+    script.run_planner()
+    assert script.open_round().audits.policy.repeat_ppm == expected_ppm
 
 
 def test_extra_audits_of_a_large_fleet_share_one_limit():
     script = create_script(auditor_count=20)
-    assert select_rate(script, [10_000] * 20, host_count=1_000) == 200_000
+    assert select_repeat_ppm(script.state, host_count=1_000) == 200_000
     script.run_rounds()
     set_rate(script, 600_000)
     assert compute_optional_rate(script.state) == 250 - 8 * 0.5
+
+
+@pytest.mark.parametrize("slowdown", [1, 1.2])
+def test_a_busy_fleet_finalizes_only_contributions_with_two_passes(slowdown):
+    class CheckedSimulation(RefereeSimulation):
+        def apply_command(self, command):
+            outcome = super().apply_command(command)
+            # Round 1 of the model opens before any auditor is online.
+            if outcome and outcome.final_round and self.state.final_round > 1:
+                items = outcome.final_round.contributions
+                pass_counts.update(
+                    len(i.auditor_indexes) for i in items if not i.is_passed_by_referee
+                )
+            return outcome
+
+    duties = tuple(slowdown * duty for duty in (0.19, 0.26, 0.36, 0.49, 0.68))
+    workload = Workload(60, dropout_rate=0.08, duties=duties, auditing_share=1)
+    pass_counts = Counter()
+    CheckedSimulation(RunSettings().build_policy(), workload, 0, 0.19).run_rounds(24)
+    assert pass_counts.total() > 500 and min(pass_counts) >= 2

@@ -5,9 +5,12 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.audits.draw_generator import DrawGenerator
+from roundledger.ledger.audits.renewals import build_renewal
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.owner.setup.settings import AuditSettings, RunSettings
+from roundledger.planning.audit_planner import create_audit_planner
+from roundledger.planning.audits.queues import select_unanswered
 from roundledger.planning.audits.spares import SpareQueue
 from roundledger.protocol.draws import AuditorWeight, DrawAudits, DrawKind, UpdateAuditors
 from tests.audits.test_repeats import create_script
@@ -47,7 +50,7 @@ def test_time_of_a_draw_does_not_tell_when_its_spare_is_assigned():
 
 
 def test_auditor_that_withholds_its_pass_does_not_delay_the_spare():
-    script = create_script(repeat_ppm=1)
+    script = create_script(revision=1, repeat_ppm=1)
     script.run_rounds()
     script.answer_audits()  # Which measures the auditors.
     script.open_round()
@@ -59,6 +62,39 @@ def test_auditor_that_withholds_its_pass_does_not_delay_the_spare():
         script.answer_audits(lambda index, task: index != drawn_index)
     assert not script.get_contribution(2, 0).is_reexecuted
     assert 2 in {draw.round_number for draw in script.list_draws(DrawKind.SPARE)}
+
+
+def replace_leader(script):
+    script.planner = create_audit_planner(script.state, [script.keyed_run.beacon])
+    script.connect_auditors(script.auditors)
+
+
+def renew_beacon(script):
+    script.apply(build_renewal(script.state, [script.keyed_run.beacon], bytes(32)))
+
+
+def lose_spares(script):
+    """The auditors that get these spares never answer them."""
+    script.advance_time(2 * script.state.policy.round_ms)
+    assert 2 in {draw.round_number for draw in script.list_draws(DrawKind.SPARE)}
+
+
+@pytest.mark.parametrize("interrupt", [replace_leader, renew_beacon, lose_spares])
+def test_every_contribution_with_one_pass_gets_an_answered_spare(interrupt):
+    script = create_script(host_count=2, revision=1, repeat_ppm=1)
+    for _ in range(2):
+        script.run_rounds()
+        script.answer_audits()
+    rows = script.state.rounds[2].list_rows()
+    interrupt(script)
+    spares = script.list_draws(DrawKind.SPARE)
+    lost = {(draw.contribution_id, *draw.auditor_indexes) for draw in spares}
+    for _ in range(6):
+        script.run_rounds()
+        for _ in range(4):
+            script.answer_audits(lambda index, task: (task.contribution_id, index) not in lost)
+            script.advance_time(script.state.policy.round_ms // 4)
+    assert not select_unanswered(script.state.table, rows).any()
 
 
 def count_optional_draws(duties, **audit_fields):

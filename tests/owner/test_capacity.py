@@ -40,7 +40,8 @@ def plan_run(directory, tables, *options):
 
 def test_large_draft_is_planned_on_enough_servers_and_priced(tmp_path):
     prices = "--server-price=80", "--egress-price=2", "--archive-price=6"
-    report = plan_run(tmp_path, ARCHIVE_TABLE, "--server-cores=2", "--server-gb=8", *prices)
+    hardware = "--server-cores=2", "--server-gb=8", "--compute-seconds=20"
+    report = plan_run(tmp_path, ARCHIVE_TABLE, *hardware, *prices)
     count, (first, last) = report["server_count"], report["monthly_costs"]
     assert report["pace"] > 0.98
     assert 2 * count >= report["core_count"] > report["core_seconds_per_round"] / 90

@@ -113,7 +113,7 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
 
 def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
-    report = run_json("plan", tmp_path)
+    report = run_json("plan", tmp_path, "--compute-seconds=20")
     assert (report["pace_limit"], report["persistent_fakes_finalized"]) == (None, 0)
     assert report["update_bytes"] == pytest.approx(19.6e6, rel=0.01)
     assert report["archive_bytes_per_day"] == 960 * 552 * report["update_bytes"]
@@ -125,6 +125,12 @@ def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     assert 19 * round_bytes < report["history_bound_disk_bytes"] < 36 * round_bytes
 
 
+def test_a_part_of_a_large_fleet_is_modelled_with_the_whole_fleets_limit_on_repeats():
+    workload = Workload(60_000, dropout_rate=0.08, duties=(0.4,), auditing_share=1)
+    forecast = forecast_audits(RunSettings().build_policy(), workload)
+    assert (forecast.repeat_rate, forecast.pace_limit) == (0.25, None)
+
+
 def test_plan_describes_a_run_of_one_host():
     assert "escapes 0% of the time" in run_command("plan", "--hosts", 1).stdout
 
@@ -133,7 +139,7 @@ def test_plan_describes_a_run_of_one_host():
     ("options", "setting", "expected_pace"),
     [
         (["--hosts=60", "--audits-per-round=6"], "audit_rate = 1", 0.1),
-        (["--hosts=20", "--compute-seconds=67.5"], "audit_rate = 1", 0.63),
+        (["--hosts=20", "--compute-seconds=67.5"], "audit_rate = 1", 0.48),
         (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=17"], "audit_rate = 0.2", 0.75),
     ],
 )

@@ -44,11 +44,11 @@ def spread_step_times(ratio, count=40):
     return [2 / ratio ** (index / (count - 1)) for index in range(count)]
 
 
-def create_sizer(step_times, audit_rate=1, update_codec=None, **fields):
+def create_sizer(step_times, audit_rate=1, update_codec=None, best_effort=True, **fields):
     settings = RunSettings(
         training=TrainingSettings(update_codec=update_codec),
         rounds=RoundSettings(round_seconds=100),
-        audits=AuditSettings(audit_rate=audit_rate),
+        audits=AuditSettings(audit_rate=audit_rate, best_effort=best_effort),
     )
     reports = {f"machine-{i}": build_report(item, **fields) for i, item in enumerate(step_times)}
     return WorkSizer(settings, reports)
@@ -62,13 +62,14 @@ def test_slowest_admitted_machine_fills_the_round():
     assert describe_size(size).endswith("Too slow: machine-9.")
     assert size.useful_share == round(9 / (700 / 17 + 200 / 68 + 100 / 1020), 3)
     sizes = sizer.compare_sizes()
-    assert [item.local_steps for item in sizes] == [2, 34, 84]
+    assert [item.local_steps for item in sizes] == [2, 34, 57]
     assert [item.useful_share for item in sizes] == sorted(item.useful_share for item in sizes)
 
 
 def test_equal_machines_leave_time_for_the_audits_and_the_transfers():
     size = create_sizer([1] * 4).choose_size()
-    assert (size.local_steps, size.is_audit_bound) == (42, True)
+    assert (size.local_steps, size.is_audit_bound) == (28, True)
+    assert create_sizer([1] * 4, best_effort=False).choose_size().local_steps == 42
     assert create_sizer([1] * 4, audit_rate=0.05).choose_size().local_steps == 68
     # 10 s at 20 Mbit/s.
     sizer = create_sizer([1] * 4, audit_rate=0.05, upload_bytes_per_round=25_000_000)
@@ -106,7 +107,7 @@ def test_init_signs_the_chosen_steps(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("ratio", "factor", "min_gain"), [(1, 1, 1), (2, 1, 1), (10, 4, 1.5), (30, 4, 2.5)]
+    ("ratio", "factor", "min_gain"), [(1, 1, 1), (2, 1, 1), (10, 4, 1.3), (30, 4, 2.4)]
 )
 def test_two_levels_are_chosen_where_they_train_more(ratio, factor, min_gain):
     step_times = spread_step_times(ratio)
@@ -116,7 +117,7 @@ def test_two_levels_are_chosen_where_they_train_more(ratio, factor, min_gain):
     ).choose_size(1)
     assert (single.upper_step_factor, size.upper_step_factor) == (1, factor)
     assert size.useful_share >= min_gain * single.useful_share and not size.excluded_names
-    assert 0.1 <= size.repeat_rate <= single.repeat_rate
+    assert size.repeat_rate == single.repeat_rate == 1
 
 
 def test_few_fast_machines_get_no_upper_level():

@@ -41,7 +41,7 @@ class RepeatRate(NamedRecord, frozen=True, kw_only=True):
 
 
 class SetRepeatRate(Record, frozen=True, tag="repeat_rate"):
-    """The share of repeats for which auditors have time, in rounds that have never opened."""
+    """The share of passes that are repeated, in rounds that have never opened."""
 
     rate: RepeatRate
 

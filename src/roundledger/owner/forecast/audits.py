@@ -85,7 +85,7 @@ def forecast_audits(
     max_repeat_ppm = compute_max_repeat_ppm(policy.audit, policy.round_ms, workload.host_count)
     policy, workload = _scale_down(policy, workload, scale)
     model, warm_up_count = (
-        LedgerModel(policy, workload, seed),
+        LedgerModel(policy, workload, seed, max_repeat_ppm),
         WARM_UP_FACTOR * policy.history_bound,
     )
     if round_count is None and policy.audit.sample_ppm == MILLION and _has_short_queues(model):
@@ -116,7 +116,6 @@ def forecast_audits(
     measured_rounds = range(warm_up_count + 1, last_round + 1)
     pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms) / slowdown
     limits = model.pace_limits.most_common(1) if pace < MIN_FULL_PACE else []
-    # The rate rises over the first rounds.
     repeat_ppm = fmean(round_.repeat_ppm for round_ in trace[-(round_count // 2 + 1) :])
     return AuditForecast(
         pace=pace,
@@ -128,7 +127,7 @@ def forecast_audits(
         timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
         persistent_fakes_finalized=_estimate_persistent_count(trace, measured_rounds),
         ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
-        repeat_rate=max(policy.audit.repeat_ppm, min(max_repeat_ppm, repeat_ppm)) / MILLION,
+        repeat_rate=repeat_ppm / MILLION,
         work_factor=sum(round_.work for round_ in rounds) / len(contributions)
         if workload.upper_step_factor > 1
         else 1,

@@ -16,12 +16,13 @@ from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.draws import RepeatRate, SetRepeatRate
 from roundledger.protocol.entries import ActivateRevision, Command
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.manifest import Policy, Rederivation
+from roundledger.protocol.manifest import MILLION, Policy, Rederivation
 from roundledger.protocol.rules import LATEST_REVISION
 from roundledger.protocol.signatures import Signed
 
@@ -55,7 +56,12 @@ class TracedRound:
 
 
 class LedgerModel(FleetSimulation):
-    def __init__(self, policy: Policy, workload: Workload, seed: int) -> None:
+    """`max_repeat_ppm` is the limit of the whole fleet, of which this may model a part."""
+
+    def __init__(
+        self, policy: Policy, workload: Workload, seed: int, max_repeat_ppm: int = MILLION
+    ) -> None:
+        self._max_repeat_ppm = max_repeat_ppm
         super().__init__(policy, workload, seed)
         # How often each explanation of a slow pace applied when a round closed.
         self.pace_limits: Counter[str] = Counter()
@@ -71,6 +77,10 @@ class LedgerModel(FleetSimulation):
         return list(self._rounds.values())
 
     def apply_command(self, command: Command) -> Outcome:
+        if isinstance(command, SetRepeatRate) and command.rate.repeat_ppm > self._max_repeat_ppm:
+            if self.state.audits.pool.repeat_ppm == self._max_repeat_ppm:
+                return Outcome(None)
+            command = SetRepeatRate(RepeatRate(repeat_ppm=self._max_repeat_ppm))
         oldest, outcome = self.state.oldest_round, super().apply_command(command)
         if oldest and outcome.final_round:
             traced_round = self._rounds[oldest.round_number]

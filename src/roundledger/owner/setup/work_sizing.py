@@ -17,7 +17,6 @@ from roundledger.ledger.levels import compute_audits_ppm, has_audit_capacity
 from roundledger.ledger.table.layout import Floats
 from roundledger.owner.forecast.pace import BYTES_PER_MBIT
 from roundledger.owner.setup.settings import RunSettings
-from roundledger.planning.audits.repeats import RATE_STEP_PPM, find_sustained_ppm
 from roundledger.planning.audits.weights import CAPACITY_MARGIN, DUE_SHARE, Devices
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.errors import ConfigurationError
@@ -38,7 +37,6 @@ MIN_LEVEL_GAIN = 1.15
 LEVEL_LOAD_MARGIN, LEVEL_COUNT_MARGIN = CAPACITY_MARGIN, 1.1
 # With two levels, fewer steps can train more, so this many counts are compared.
 LEVEL_CANDIDATE_COUNT = 64
-MIN_FLEET_SIZE = 10
 
 
 class WorkSize(Struct, frozen=True):
@@ -54,7 +52,7 @@ class WorkSize(Struct, frozen=True):
     upper_step_factor: int = 1
     # The admitted machines that choose the upper level.
     upper_count: int = 0
-    # The share of the passes that the remaining idle time repeats.
+    # The share of the passes that a second auditor repeats.
     repeat_rate: float = 0
 
 
@@ -82,7 +80,9 @@ class WorkSizer:
         downlink_mbit: float = 100,
         uplink_mbit: float = 20,
     ) -> None:
-        self._settings = settings
+        self._settings, self._policy = settings, settings.audits.build_policy()
+        if can_raise_repeat_rate(self._policy):  # The leader then has every pass repeated.
+            self._policy = replace(self._policy, repeat_ppm=MILLION)
         self._names, speeds = list(reports), [report.devices[0] for report in reports.values()]
         self._fixed_seconds = np.array([item.fixed_seconds for item in speeds], float)
         self._step_seconds = np.array([item.step_seconds for item in speeds], float)
@@ -159,23 +159,8 @@ class WorkSizer:
             is_audit_bound=False,
             upper_step_factor=step_factor,
             upper_count=upper_count,
-            repeat_rate=self._estimate_repeat_rate(admitted, step_factor, upper_count),
+            repeat_rate=self._policy.repeat_ppm / MILLION,
         )
-
-    def _estimate_repeat_rate(self, seconds: Floats, step_factor: int, upper_count: int) -> float:
-        """`seconds` are those of the admitted machines, of which the first have the upper level."""
-        policy, count = self._settings.audits.build_policy(), len(seconds)
-        if not can_raise_repeat_rate(policy):
-            return policy.repeat_ppm / MILLION
-        factors = np.where(np.arange(count) < upper_count, step_factor, 1.0)
-        duties = factors.mean() * seconds / self._settings.rounds.round_seconds
-        devices = Devices(duties, np.ones(count, bool), factors, factors.mean(), step_factor)
-        capacities = devices.compute_capacities(np.zeros(count, int))[devices.is_fast]
-        # Each report stands for many operators.
-        capacities, count = capacities.repeat(MIN_FLEET_SIZE), count * MIN_FLEET_SIZE
-        rates_ppm = range(MILLION, policy.repeat_ppm, -RATE_STEP_PPM)
-        fleet = capacities, np.arange(len(capacities)), count, MAX_SHARE_PERCENT / 100 / count
-        return (find_sustained_ppm(rates_ppm, *fleet) or policy.repeat_ppm) / MILLION
 
     def _count_two_level_work(self, local_steps: int) -> float:
         """Return the steps of all machines, or 0 unless the ledger keeps the upper level open."""
@@ -183,7 +168,7 @@ class WorkSizer:
         is_upper = upper_seconds <= self._max_seconds
         own_counts = np.where(is_upper, 1, 1 / UPPER_STEP_FACTOR)
         audit_counts = self._settings.rounds.round_seconds / upper_seconds - own_counts
-        audit_rate = compute_audits_ppm(self._settings.audits.build_policy()) / MILLION
+        audit_rate = compute_audits_ppm(self._policy) / MILLION
         load = round(LEVEL_LOAD_MARGIN * CAPACITY_PER_AUDIT * audit_rate * own_counts.sum())
         capacities = list(map(encode_capacity, audit_counts.tolist()))
         # A machine that is too slow may stay online, and then counts for the cap.
@@ -200,8 +185,8 @@ class WorkSizer:
 
     def _can_audit(self, local_steps: int) -> bool:
         """Only admitted machines audit, and none beyond its cap."""
-        audits, round_seconds = self._settings.audits, self._settings.rounds.round_seconds
-        audit_count = audits.audit_rate * (1 + audits.repeat_rate)
+        policy, round_seconds = self._policy, self._settings.rounds.round_seconds
+        audit_count = policy.sample_ppm / MILLION * (1 + policy.repeat_ppm / MILLION)
         seconds = self._list_admitted_seconds(local_steps)
         devices = Devices(seconds / round_seconds, np.ones(len(seconds), bool))
         capacities = devices.compute_capacities(np.zeros(len(seconds), int))

@@ -9,12 +9,13 @@ from roundledger.ledger.audits.pool import (
     compute_cap_size,
     compute_established_size,
     compute_fleet_size,
+    is_pool_short,
 )
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import Integers
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.queues import list_queued_audits
-from roundledger.planning.audits.repeats import select_repeat_ppm
+from roundledger.planning.audits.repeats import has_enough_operators, select_repeat_ppm
 from roundledger.planning.audits.timeouts import TimeoutPlanner
 from roundledger.planning.audits.weights import DUE_SHARE, Devices, compute_idle_capacities
 from roundledger.protocol.draws import AuditorWeight, UpdateAuditors
@@ -31,6 +32,10 @@ MIN_FAST_SHARE = 0.8
 AUDITORS_PER_UPDATE_MS = 4
 
 
+def _count_hosts(state: LedgerState) -> int:
+    return max((len(round_.host_indexes) for round_ in state.rounds.values()), default=0)
+
+
 class AuditorTracker:
     """`live_indexes` is a view of the auditors that are polling."""
 
@@ -44,8 +49,20 @@ class AuditorTracker:
         self._next_update_ms = 0
         self._weighted_round = state.last_opened_round
         self._has_progressed = True
-        # For the next round that opens.
-        self.repeat_ppm = state.audits.pool.repeat_ppm
+        # The most hosts of a round when the auditors were last weighed, or 0.
+        self._host_count = _count_hosts(state)
+        # The latest version of the pool that had enough operators for repeats.
+        self._diverse_version = -1
+
+    def select_repeat_ppm(self) -> int:
+        """Return the rate for the next round that opens."""
+        state, pool = self._state, self._state.audits.pool
+        if pool.version != self._diverse_version:
+            if not has_enough_operators(state, self._list_arrivals()):
+                # The rounds that open in the auditors' absence are audited after their return.
+                return pool.repeat_ppm if is_pool_short(pool) else 0
+            self._diverse_version = pool.version
+        return select_repeat_ppm(state, self._host_count or len(state.active_hosts))
 
     def observe_command(self, command: Command) -> None:
         self._has_progressed |= not isinstance(command, UpdateAuditors | Tick)
@@ -58,7 +75,7 @@ class AuditorTracker:
         if time_ms < self._next_update_ms and not weights:
             return None
         self._next_update_ms = time_ms + len(pool.online) // AUDITORS_PER_UPDATE_MS
-        online = sorted((self._live_indexes - pool.online.keys()) & state.active_auditors)
+        online = self._list_arrivals()
         # While the run waits, a key that keeps reconnecting must not make the ledger grow.
         logs_departures = self._has_progressed and not is_reconnecting
         offline = sorted(pool.online.keys() - self._live_indexes) if logs_departures else []
@@ -72,6 +89,12 @@ class AuditorTracker:
             or compute_established_size(state, time_ms) != pool.established_size
         )
         return update if is_due else None
+
+    def _list_arrivals(self) -> list[ParticipantIndex]:
+        state = self._state
+        return sorted(
+            (self._live_indexes - state.audits.pool.online.keys()) & state.active_auditors
+        )
 
     def _estimate_devices(self, round_number: int, time_ms: int) -> tuple[Integers, Devices]:
         """Return the ready auditors that get a weight: none, unless one is measured."""
@@ -117,14 +140,11 @@ class AuditorTracker:
         lengths = queued.count_by_auditor(queued.is_awaited & (queued.round_numbers < number))[
             auditors
         ]
-        host_count = max(1, *(len(round_.host_indexes) for round_ in state.rounds.values()))
-        audit_count = max(1, host_count * policy.sample_ppm / MILLION)
+        self._host_count = _count_hosts(state) or self._host_count
+        audit_count = max(1, self._host_count * policy.sample_ppm / MILLION)
         max_share = max(MAX_SHARE_PERCENT / 100 / compute_cap_size(pool), 1.1 / len(pool.ready))
         fast_capacities = devices.compute_capacities(lengths)[devices.is_fast]
-        self.repeat_ppm = select_repeat_ppm(
-            state, auditors[devices.is_fast], fast_capacities, host_count, max_share
-        )
-        audit_count *= 1 + max(policy.repeat_ppm, self.repeat_ppm) / MILLION
+        audit_count *= 1 + max(policy.repeat_ppm, self.select_repeat_ppm()) / MILLION
         drawn_count = int(table.participants["drawn_count"].sum())
         audit_count = min(2 * audit_count, max(audit_count, drawn_count))
         max_count = audit_count * max_share

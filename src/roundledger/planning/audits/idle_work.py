@@ -16,7 +16,7 @@ from roundledger.ledger.audits.draw_generator import DrawGenerator
 from roundledger.ledger.audits.draw_inputs import build_draws
 from roundledger.ledger.audits.draws import can_assign
 from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT
-from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, can_raise_repeat_rate
+from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import (
     MISSING,
@@ -38,7 +38,7 @@ from roundledger.planning.audits.answer_times import (
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
 from roundledger.planning.audits.repeats import compute_optional_rate
-from roundledger.planning.audits.spares import SpareQueue
+from roundledger.planning.audits.spares import SpareQueue, needs_spares
 from roundledger.planning.audits.weights import Devices
 from roundledger.protocol.draws import Draw
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
@@ -111,11 +111,13 @@ class IdleWork:
 
     def add_drawn(self, rows: Integers, auditors: Integers, time_ms: int) -> None:
         """The contributions of these first audits may get a spare."""
-        if (is_enabled := self._select_by_policy(rows, can_raise_repeat_rate)).any():
+        if (is_enabled := self._select_by_policy(rows, needs_spares)).any():
             self._spares.add_rows(rows[is_enabled], auditors[is_enabled], time_ms)
 
     def clear_spare_order(self) -> None:
+        """The next plan draws another, from the secrets that then apply."""
         self._spares.clear_rows()
+        self._period = (0, 0)
 
     def plan_draws(self, time_ms: int, busy_indexes: Set[ParticipantIndex]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
@@ -179,7 +181,7 @@ class IdleWork:
             if not state.audits.pool.weights.get(index)
             and state.participants[index].enroll_index < seal_index
         )
-        self._spares.start_period()
+        self._spares.start_period(time_ms)
         self._list_unanswered()
 
     def _list_unanswered(self) -> Integers:

@@ -1,39 +1,43 @@
-"""The share of required repeats that idle auditors can run. See journal/required-repeats.md."""
+"""The share of passes that a second auditor repeats. See journal/every-pass-repeated.md.
+
+It does not depend on the fleet's idle time. A busy fleet delays rounds at the backlog bound.
+"""
+
+from collections.abc import Iterable
 
 import numpy as np
 
 from roundledger.ledger.audits.pool import can_raise_repeat_rate
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import Floats, Integers
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import MILLION, AuditPolicy
 
-# The rate is a multiple of this, so that noise in the measurements rarely needs an entry.
+# The rate is a multiple of this, so that a changing number of hosts rarely needs an entry.
 RATE_STEP_PPM = 50_000
-# Of the fast auditors' idle time. Fuller queues delay finality, and spare audits use the rest.
-MAX_UTILIZATION = 0.7
-# A repeat excludes the operators of the host and of the first auditor. With fewer than four, many
+# A repeat excludes the operators of the host and of the first auditor. With fewer operators, many
 # would go to the referee.
-MAX_OPERATOR_SHARE = 1 / 4
+MIN_OPERATOR_COUNT = 4
 # Each audit beyond the policy costs the replicas a poll and a pass. Repeats may take half of these.
 MAX_EXTRA_AUDITS_PER_SECOND = 250
 
 
-def select_repeat_ppm(
-    state: LedgerState, auditors: Integers, capacities: Floats, host_count: int, max_share: float
-) -> int:
-    """Return the highest rate that the `capacities` of `auditors`, in audits per round, sustain.
+def has_enough_operators(state: LedgerState, arriving_indexes: Iterable[ParticipantIndex]) -> bool:
+    """Count the ready auditors, and those that the same plan logs as online."""
+    table = state.table
+    is_counted = table.participants["is_ready"] | table.select_participants(arriving_indexes)
+    keys = table.participants["invite_key"][is_counted]
+    for _ in range(MIN_OPERATOR_COUNT - 1):
+        keys = keys[np.any(keys != keys[:1], axis=1)]
+    return len(keys) > 0
 
-    No key counts for more than `max_share` of the audits, so keys that withhold their capacity
-    take away no more than the cap would have given them. 0 leaves the rate of the audit policy.
-    """
+
+def select_repeat_ppm(state: LedgerState, host_count: int) -> int:
+    """Return the rate for a run with enough operators. 0 leaves that of the audit policy."""
     policy = state.audits.policy
     if not (state.rules.raises_repeat_rate and can_raise_repeat_rate(policy)):
         return 0
-    key_hashes = np.bitwise_xor.reduce(state.table.participants["invite_key"][auditors], axis=1)
-    operators = np.unique(key_hashes, return_inverse=True)[1]
-    max_ppm = compute_max_repeat_ppm(policy, state.policy.round_ms, host_count)
-    rates_ppm = range(max_ppm, policy.repeat_ppm, -RATE_STEP_PPM)
-    return find_sustained_ppm(rates_ppm, capacities, operators, host_count, max_share)
+    max_ppm = compute_max_repeat_ppm(policy, state.policy.round_ms, max(1, host_count))
+    return max_ppm if max_ppm > policy.repeat_ppm else 0
 
 
 def compute_max_repeat_ppm(policy: AuditPolicy, round_ms: int, host_count: int) -> int:
@@ -41,19 +45,6 @@ def compute_max_repeat_ppm(policy: AuditPolicy, round_ms: int, host_count: int) 
     max_extra_count = MAX_EXTRA_AUDITS_PER_SECOND / 2 * round_ms / 1000
     max_ppm = min(MILLION, policy.repeat_ppm + int(MILLION * max_extra_count / host_count))
     return max_ppm - max_ppm % RATE_STEP_PPM
-
-
-def find_sustained_ppm(
-    rates_ppm: range, capacities: Floats, operators: Integers, host_count: int, max_share: float
-) -> int:
-    """Return the first of `rates_ppm` that the auditors sustain, or 0."""
-    for repeat_ppm in rates_ppm:
-        audit_count = host_count * (1 + repeat_ppm / MILLION)
-        counts = np.minimum(max_share * audit_count, MAX_UTILIZATION * capacities)
-        counts = np.minimum(MAX_OPERATOR_SHARE * audit_count, np.bincount(operators, counts))
-        if counts.sum() >= audit_count:
-            return repeat_ppm
-    return 0
 
 
 def compute_optional_rate(state: LedgerState) -> float:

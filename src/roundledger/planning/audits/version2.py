@@ -36,7 +36,6 @@ from roundledger.planning.audits.base import (
 )
 from roundledger.planning.audits.devices import DeviceEstimator
 from roundledger.planning.audits.idle_work import IdleWork
-from roundledger.planning.audits.repeat_limit import limit_repeat_ppm
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import (
@@ -120,7 +119,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
             yield draws
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
-        if (repeat_ppm := limit_repeat_ppm(state, self._tracker.repeat_ppm)) != pool.repeat_ppm:
+        if (repeat_ppm := self._tracker.select_repeat_ppm()) != pool.repeat_ppm:
             yield SetRepeatRate(RepeatRate(repeat_ppm=repeat_ppm))
         for index in iterate_due_probations(state, time_ms):
             yield StartProbation(ProbationTarget(participant_index=index))
