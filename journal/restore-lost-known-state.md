@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A source that was added after `--draft` had raised `audit_rate` from 0.05 to 1, and the new run was signed with 0.05 | An existing `run.toml` was never compared with the ledger | `check_later_amendments`, as in `hand-over` |
+| A source that was added after `--draft` had raised `audit_rate` from 0.05 to 1, and the new run was signed with 0.05 | An existing `run.toml` was never compared with the ledger | `check_later_amendments`, as in `hand-over`. The draft also notes its round, from which `last_round` counts |
 | A complete copy of a large run restarted the optimizer and the schedule | While later rounds are committed, a large stripe holds only the snapshot of an earlier final round | The download finds that snapshot, and applies the updates since. `backup` does the same. Without any state, `restore` needs `--reset-optimizer` |
 | A key on probation was locked out | Every advisory that the ledger lacked counted as a ban | The first one gives an active probation. A volunteer's report still delivers a further offence |
 | A key with a pending probation lost all credit | The inheritance used the rankings' filter of convicted keys | Every key passes on its credit, and only the rankings hide convicted ones |

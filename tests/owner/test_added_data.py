@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery import history_directory
 from roundledger.owner.setup.creation import create_run
 from roundledger.owner.setup.settings import (
@@ -18,6 +19,7 @@ from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.orders import AmendTraining
 from roundledger.protocol.replies import UnavailableError
 from roundledger.storage.dataset_shards import open_added_dataset
+from roundledger.storage.stored_dataset import StoredDataset
 from tests.client.scenarios import SMALL_DECODER
 from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
 from tests.support.commands import (
@@ -205,6 +207,19 @@ def check_successor(path):
 def test_restored_run_keeps_the_mix_without_the_excluded_chunk(mixed, tmp_path):
     run_json("restore", shutil.copytree(mixed.root / "backup", tmp_path / "copy"), tmp_path / "new")
     check_successor(tmp_path / "new")
+
+
+def test_new_successor_lists_its_added_datasets_and_replaces_the_removals_of_its_parent(
+    mixed, run_path
+):
+    backup_path = shutil.copytree(mixed.root / "backup", run_path.with_name("backup"))
+    run_json("restore", backup_path, path := run_path.with_name("new"))
+    node = Owner(path).directory.get_node_directory("aggregator-0")
+    shutil.copytree(node.path, installed := run_path / "nodes/aggregator-0", dirs_exist_ok=True)
+    stored = StoredDataset(Owner(path).run.manifest.recipe, installed / "dataset.txt", installed)
+    assert not stored.read_removed().ranges
+    with start_cluster(path):
+        assert run_json("data", "rounds", path, "--bytes", "1:0-9")["chunks"]
 
 
 def test_hand_over_keeps_the_mix_and_refuses_the_excluded_document(mixed, run_path):

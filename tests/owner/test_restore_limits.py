@@ -10,10 +10,12 @@ from roundledger.owner.servers.credentials import read_peer_certificates, rotate
 from roundledger.protocol.orders import Pause
 from tests.support.commands import (
     create_small_run,
+    list_reader_options,
     run_command,
     run_failing,
     run_json,
     start_cluster,
+    start_command,
     start_volunteer,
     wait_for_status,
 )
@@ -100,3 +102,30 @@ def test_a_copy_of_the_nodes_takes_no_lost_order_and_finalizes_no_round(tmp_path
         run_json("restore", backup, tmp_path / "new")
         assert "closed this run" in run_failing("continue", backup)
         assert run_json("status", backup)["final_round"] == status["final_round"]
+
+
+@expect_failure("no source has the enrollment")
+def test_invite_of_a_lost_enrollment_is_not_free_again(tmp_path):
+    def enroll_key(run_path, name):
+        arguments = "join", invite, "--url", list_reader_options(run_path)[0]
+        state_option = "--state-directory", tmp_path / name
+        with start_command(tmp_path / f"{name}.log", *arguments, *state_option) as child:
+            status = wait_for_status(
+                run_path,
+                lambda item: (
+                    item["host_count"] == host_count or child.get_exit_status() is not None
+                ),
+            )
+        return status["host_count"] == host_count
+
+    create_small_run(path := tmp_path / "run", replica_count=1)
+    with start_cluster(path), start_volunteer(path, "host"):
+        wait_for_status(path, lambda status: status["final_round"])
+        run_json("backup", path, tmp_path / "backup")
+        invite, host_count = run_command("invite", path, "--role", "host").stdout, 2
+        if not enroll_key(path, "first-key"):
+            pytest.fail("the invite was not redeemed")
+    run_json("restore", tmp_path / "backup", new := tmp_path / "new")
+    host_count = 1
+    with start_cluster(new):
+        assert not enroll_key(new, "second-key")

@@ -16,10 +16,17 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks
 from roundledger.storage.closing_files import CLOSING_NAME, PARENT_CLOSING_NAME, read_closing_file
-from roundledger.storage.local_files import write_record_file
+from roundledger.training.dataset import hash_chunk
 from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
+from roundledger.verify.exporting.export_directory import open_export
 from roundledger.verify.replaying.replay import derive_certified_stripes
-from tests.owner.test_restore import create_synthetic_run, has_document, pause_after_round
+from tests.owner.test_restore import (
+    TEXT,
+    create_synthetic_run,
+    has_document,
+    pause_after_round,
+    read_inherited_indexes,
+)
 from tests.support.commands import (
     TIMEOUT_SECONDS,
     create_small_run,
@@ -31,6 +38,7 @@ from tests.support.commands import (
     start_cluster,
     start_command,
     start_volunteer,
+    wait_for_status,
 )
 from tests.support.ports import find_free_ports
 from tests.support.restores import imitate_volume_snapshot
@@ -144,9 +152,45 @@ def test_draft_that_lacks_the_amendment_of_a_further_source_is_refused(root):
     run_json(*arguments, "--from", root / "export")
 
 
+def test_draft_for_another_round_is_refused_if_the_run_has_a_last_round(tmp_path):
+    create_small_run(path := tmp_path / "run", last_round=3, replica_count=1)
+    with start_cluster(path), start_volunteer(path, "host"):
+        wait_for_status(path, lambda status: status["is_run_complete"])
+        run_json("backup", path, tmp_path / "backup")
+    arguments = "restore", tmp_path / "backup", tmp_path / "new", "--draft"
+    run_json(*arguments)
+    assert "last_round would be 2" in read_refusal(*arguments, "--round", 1)
+
+
+def test_orders_after_the_last_backup_are_taken_from_the_owner_directory(root):
+    with start_cluster(path := root / "run"):
+        with start_volunteer(path, "late-host"):
+            wait_for_status(path, lambda status: status["host_count"] == 2)
+        run_json("revoke", path, 0, 1)
+        run_json("withdraw", path, 1, "--reason", "bad rate")
+        edit_run_file(path, audit_rate=0.75)
+        run_json("amend", "audit-policy", path)
+    shutil.rmtree(path / "nodes")
+    result = run_command("restore", root / "backup", new := root / "new", "--from", path)
+    assert "Not barred: the revoked participants [1]" in result.stderr
+    closing = read_closing_file(new / PARENT_CLOSING_NAME).body
+    assert [item.reason for item in closing.withdrawals] == ["bad rate"]
+    assert Owner(new).run.manifest.policy.audit.sample_ppm == 750_000
+    assert read_inherited_indexes(new) == []
+
+
+def test_restored_run_refuses_to_revoke_an_index_that_it_has_not_inherited(root):
+    Owner(root / "backup").skip_used_numbers(invite_count=2, last_order_number=0)
+    run_json("restore", root / "backup", new := root / "new")
+    with start_cluster(new):
+        assert "name an unredeemed invite by its id" in read_refusal("revoke", new, 1)
+        run_json("revoke", new, 0)
+
+
 def test_unsigned_list_of_an_export_erases_no_data(root):
-    removed = RemovedChunks((ChunkRange(2, 3),), (bytes(32),))
-    write_record_file(root / "export/removed-chunks.bin", "removed-chunks", removed)
+    stored = open_export(root / "export", None).stored_dataset
+    digest = hash_chunk(stored.open_dataset().get_chunk_data(2))
+    stored.erase_chunks(RemovedChunks((ChunkRange(2, 3),), (digest,)))
     paths = "--from", root / "export", "--from", root / "last"
     run_json("restore", root / "backup", root / "new", *paths)
     assert has_document(root / "new")
@@ -186,6 +230,9 @@ def test_backup_on_a_new_volume_replaces_the_run_directory(root):
     (root / "volume/lost+found").mkdir(parents=True)
     with start_cluster(root / "run"):
         run_json("backup", root / "run", root / "volume")
+        shutil.copy(root / "run/ephemeral-urls.toml", root / "volume/urls.toml")
+        name = run_json("servers", "add", root / "volume", "aggregator")["node"]
+    assert (root / "volume/nodes" / name / "dataset.txt").read_text() == TEXT
     run_json("amend", "keys", root / "volume", "replica-0", "--output", root / "keys.order")
 
 

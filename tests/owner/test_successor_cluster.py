@@ -16,6 +16,7 @@ from roundledger.owner.servers.credentials import (
 from roundledger.owner.setup.placement import plan_placement
 from roundledger.owner.succession.handover import build_successor_settings
 from roundledger.owner.succession.successor_cluster import apply_deployment
+from roundledger.server.aggregator.settings import ArchiveSettings
 from tests.owner.test_hand_over import edit_run_file
 from tests.support.commands import (
     create_small_run,
@@ -51,6 +52,17 @@ def test_draft_ignores_the_edits_that_the_old_run_ignores(tmp_path, cluster, edi
     expected = describe_draft()
     edit_run_file(tmp_path, **edits)
     assert describe_draft() == expected
+
+
+def test_draft_keeps_the_archive_of_aggregators_whose_tuning_differs(tmp_path):
+    owner, archive = create_small_run(tmp_path), ArchiveSettings("https://a.invalid", "bucket")
+    for index in range(3):
+        node = owner.directory.get_node_directory(f"aggregator-{index}")
+        settings = (config := node.read_config()).settings
+        table = replace(settings.aggregator, archive=archive, cache_bytes=2**29 if index else 2**28)
+        node.write_config(replace(config, settings=replace(settings, aggregator=table)))
+    draft = apply_deployment(build_successor_settings(owner), owner.directory, [])
+    assert draft.nodes.aggregator == table
 
 
 def test_draft_keeps_the_referees_and_the_machines_without_a_replica(tmp_path):

@@ -137,6 +137,7 @@ def submit_and_report(
     as_json: bool,
     fingerprints: _Fingerprints = (),
 ) -> None:
+    from roundledger.owner.ordering.applied_orders import save_applied_orders
     from roundledger.owner.ordering.orders import describe_order
     from roundledger.owner.servers.referees import record_membership
     from roundledger.owner.takedown.documents import save_applied_ranges
@@ -146,6 +147,7 @@ def submit_and_report(
         return await submit_orders(session), session.position
 
     orders, position = query_cluster(directory, submit_and_locate)
+    save_applied_orders(directory, orders)
     actions = [order.body.action for order in orders]
     exclusions = [action for action in actions if isinstance(action, ExcludeData)]
     for exclusion in exclusions:

@@ -116,10 +116,13 @@ def select_invites(directory: Path, arguments: Sequence[str]) -> InviteSelection
     index_words = [word for word in words if word not in id_words and word not in link_words]
     link_ids = tuple(parse_link_id(word, owner.key.public_key) for word in link_words)
     invite_ids = (*(parse_invite_id(word, owner.key.public_key) for word in id_words), *link_ids)
+    manifest = owner.run.manifest
+    # Its counter covers the indexes of lost enrollments, whose keys return under other ones.
+    is_restored = manifest.parent_owner_key == manifest.owner_key and not manifest.parent_urls
     return InviteSelection(
         invite_ids=invite_ids,
         link_ids=link_ids,
-        min_assigned_index=owner.count_invites(),
+        min_assigned_index=0 if is_restored else owner.count_invites(),
         participant_indexes=parse_indexes(index_words) if index_words or not invite_ids else (),
     )
 

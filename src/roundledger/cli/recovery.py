@@ -94,7 +94,6 @@ def restore_run(
         check_settled_hosts,
         copy_archive_secrets,
     )
-    from roundledger.owner.succession.successor_draft import check_later_amendments
     from roundledger.storage.closing_files import PARENT_CLOSING_NAME
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
@@ -129,7 +128,7 @@ def restore_run(
             if is_drafted
             else restoration.build_settings(round_number)
         )
-        check_later_amendments(settings, history.state.manifest, history.state.orders)
+        restoration.check_draft(settings, round_number)
         if draft:
             if not is_drafted:
                 write_file(path, format_run_file(settings).encode())
@@ -163,6 +162,13 @@ def _describe_history(history: RecoveredHistory) -> list[str]:
         "Repeat any later order in the new run. Whoever enrolled later enrolls again by itself, "
         "unless a release up to 0.3.0 issued its invite.",
     ]
+    if history.lost_order_count:
+        lines.append(f"Later orders that are taken from owner/: {history.lost_order_count}.")
+    if history.unknown_indexes:
+        lines.append(
+            f"Not barred: the revoked participants {sorted(history.unknown_indexes)}, which "
+            "enrolled later. Revoke their invites by id in the new run."
+        )
     if history.has_gap:
         lines.append(
             f"The entries up to at least {finalization.as_of.log_index} existed. An export would "

@@ -59,6 +59,8 @@ class RunDirectory:
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"
+        # Only a backup has it.
+        self.history_path = path / "history"
 
     def list_created_names(self) -> list[str]:
         """Return what `init` creates. The manifest is last, and marks the directory as complete."""

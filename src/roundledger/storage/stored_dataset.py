@@ -83,6 +83,9 @@ class StoredDataset:
                     dataset.get_chunk(index)
         else:
             verify_text(spec, read_file(self.text_path, spec.byte_count))
+        self.clear_removed()
+
+    def clear_removed(self) -> None:
         self._write_removed(NO_REMOVED_CHUNKS)
 
     def replace_text(self, text: bytes, removed: RemovedChunks) -> None:

@@ -1,9 +1,12 @@
 """Combines the sources into the latest known state of a lost run."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from roundledger.ledger.certification import (
     list_key_replacements,
@@ -11,22 +14,24 @@ from roundledger.ledger.certification import (
     list_voiding_convictions,
     list_withdrawals,
 )
+from roundledger.ledger.participants import apply_order
 from roundledger.ledger.related_runs.verdicts import list_verdicts
-from roundledger.ledger.state import LedgerState, create_state
+from roundledger.ledger.state import LedgerState, RejectedCommandError, create_state
 from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.owner.recovery.ledger_copies import LedgerCopy, select_ledger
 from roundledger.owner.recovery.sources import Source
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.entries import Enroll
 from roundledger.protocol.errors import ConfigurationError, ForkError
 from roundledger.protocol.history import Advisory, Conviction, FinalRound
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import Withdraw
+from roundledger.protocol.orders import Order, Revoke, RevokeInvites, Withdraw
 from roundledger.protocol.related_runs import KeyVerdict
-from roundledger.protocol.signatures import verify_signature
+from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.aggregator.store.recovery_archive import RoundCheckpoint
 from roundledger.verify.evidence.certificates import VerifiedCertificate
 from roundledger.verify.replaying.ledger_scan import scan_ledger
@@ -48,6 +53,9 @@ class RecoveredHistory:
     convictions: list[Conviction] = field(default_factory=list)
     verdicts: list[KeyVerdict] = field(default_factory=list)
     fully_verified_round: int = 0
+    # The orders after the ledger's end, and the revoked indexes that it has not assigned.
+    lost_order_count: int = 0
+    unknown_indexes: set[int] = field(default_factory=set)
     # Each names a source that could not be read in full, and the cause.
     problems: list[str] = field(default_factory=list)
 
@@ -89,6 +97,7 @@ def recover_history(run: Run, sources: Sequence[Source]) -> RecoveredHistory:
     state = history.state
     for order in state.orders:  # Nobody has cosigned the entries after the last certificate.
         verify_signature(run.run_id, order, run.manifest.owner_key)
+    _apply_lost_orders(history, [item for source in sources for item in source.orders])
     closings = [item for source in sources for item in source.list_closings()]
     statements: list[Finalization | ClosingStatement] = [*closings, *finalizations]
     advisories = chain(state.advisories, *(item.advisories for item in statements))
@@ -110,6 +119,24 @@ def _list_problems(source: Source, ledger: LedgerCopy | None) -> Iterator[str]:
             f"{source.name}: its ledger is damaged or forged, because the hash chain does not "
             f"lead to its certificate at log_index={link.log_index}"
         )
+
+
+def _apply_lost_orders(history: RecoveredHistory, orders: Iterable[Signed[Order]]) -> None:
+    """The ledger refuses those that it has, and those that rest on one of its lost entries."""
+    state = history.state
+    for order in sorted(set(orders), key=lambda item: item.body.sequence_number):
+        action, unknown_indexes = order.body.action, set[int]()
+        known_indexes = state.participants.keys() | state.registry.ancestor_keys
+        if isinstance(action, Revoke):
+            unknown_indexes.update(set(action.participant_indexes) - known_indexes)
+        elif isinstance(action, RevokeInvites):
+            unknown_indexes.update(set(action.selection.participant_indexes) - known_indexes)
+            # One unknown index must not spare the order's other keys.
+            action = RevokeInvites(replace(action.selection, min_assigned_index=MAX_INTEGER))
+        with suppress(RejectedCommandError):
+            apply_order(state, replace(order, body=replace(order.body, action=action)))
+            history.lost_order_count += 1
+            history.unknown_indexes |= unknown_indexes
 
 
 def _merge_verdicts(history: RecoveredHistory, closings: Sequence[ClosingStatement]) -> None:

@@ -13,6 +13,7 @@ from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
 from roundledger.ledger.state import create_state
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.orders import fetch_orders
 from roundledger.owner.recovery.optimizer_states import OptimizerDownloader
 from roundledger.protocol.amendments import list_added_specs
@@ -276,4 +277,4 @@ def _delete_old_checkpoints(directory: HistoryDirectory) -> int | None:
 
 def open_history(path: Path, run: Run) -> HistoryDirectory:
     """Return the history of the backup in `path`."""
-    return HistoryDirectory(path / "history", run)
+    return HistoryDirectory(RunDirectory(path).history_path, run)

@@ -33,7 +33,7 @@ from roundledger.owner.setup.unsigned_run import UnsignedRun, get_staged_shards_
 from roundledger.owner.succession.handover import PORT_OFFSET, build_successor_settings
 from roundledger.owner.succession.inheritance import InheritedParticipant, select_participants
 from roundledger.owner.succession.successor_cluster import apply_deployment
-from roundledger.owner.succession.successor_draft import apply_signed_terms
+from roundledger.owner.succession.successor_draft import apply_signed_terms, check_later_amendments
 from roundledger.owner.takedown.documents import list_unconfirmed_records
 from roundledger.owner.takedown.fingerprints import save_fingerprints
 from roundledger.owner.takedown.planner import build_exclusion
@@ -94,7 +94,6 @@ class Restoration:
         with suppress(ConfigurationError):  # The nodes may have moved to other ports.
             config = directory.get_node_directory(directory.list_replica_names()[0]).read_config()
             first_port = urlsplit(f"//{config.addresses.listen}").port or first_port
-        last_round = state.manifest.policy.last_round
         has_changed = state.nodes.added or state.nodes.removed_names
         return replace(
             settings,
@@ -105,10 +104,25 @@ class Restoration:
                 if has_changed
                 else state.manifest.aggregator_count,
             ),
-            rounds=replace(
-                settings.rounds, last_round=last_round and max(1, last_round - round_number)
-            ),
+            rounds=replace(settings.rounds, last_round=self._count_remaining_rounds(round_number)),
+            parent_round_number=round_number if state.manifest.policy.last_round else None,
         )
+
+    def check_draft(self, settings: RunSettings, round_number: int) -> None:
+        """Raise if `settings` keeps a drafted value that a further source has outdated."""
+        check_later_amendments(settings, self.history.state.manifest, self.history.state.orders)
+        drafted_round = settings.parent_round_number or round_number
+        drafted, expected = map(self._count_remaining_rounds, (drafted_round, round_number))
+        if settings.rounds.last_round == drafted != expected:
+            raise ConfigurationError(
+                f"the new run.toml was drafted to continue round {drafted_round}, and after round "
+                f"{round_number} its last_round would be {expected}; edit that setting, or delete "
+                "parent_round_number to keep it"
+            )
+
+    def _count_remaining_rounds(self, round_number: int) -> int | None:
+        last_round = self.history.state.manifest.policy.last_round
+        return last_round and max(1, last_round - round_number)
 
     def create_successor(self, path: Path, settings: RunSettings, round_number: int) -> Owner:
         """Create the run in `path`, and write the lost run's closing statement there."""

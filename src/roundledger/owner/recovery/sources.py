@@ -8,6 +8,7 @@ from pathlib import Path
 
 from roundledger.client.local.state_directory import read_record_kind
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.ordering.applied_orders import read_applied_orders
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.history_directory import HistoryDirectory, open_history
 from roundledger.protocol.certificates import Certificate
@@ -15,8 +16,9 @@ from roundledger.protocol.closing import ClosingStatement, verify_closing
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import ExcludeData
+from roundledger.protocol.orders import ExcludeData, Order
 from roundledger.protocol.schedule import Schedule
+from roundledger.protocol.signatures import Signed
 from roundledger.server.aggregator.store.recovery_archive import RoundCheckpoint
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.storage.closing_files import CLOSING_KIND, CLOSING_NAME, read_closing_file
@@ -82,6 +84,8 @@ class Source:
     exclusion_count: int = 0
     # Those of them that the checkpoint holds with the owner's signature.
     exclusions: Sequence[ExcludeData] = ()
+    # Verified orders that the run is known to have applied.
+    orders: Sequence[Signed[Order]] = ()
 
     @property
     def last_round(self) -> int:
@@ -134,7 +138,7 @@ def open_source(path: Path, owner: Owner, report_note: Callable[[str], None]) ->
         _check_run(RunDirectory(path).read_run(), run)
     source = _open_run_directory(RunDirectory(path), run)
     if path.samefile(owner.directory.path) or _has_owner_key(RunDirectory(path), owner):
-        return source
+        return replace(source, orders=read_applied_orders(RunDirectory(path), run))
     report_note(
         f"{path} lacks the owner's key, so only what is signed counts: its ledger up to its "
         "certificate, and neither its owner/ nor its nodes."

@@ -40,6 +40,7 @@ from roundledger.server.referee_orders import (
 )
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import replace_file, write_file
+from roundledger.verify.exporting.export_directory import ExportDirectory
 
 MAX_PORT = 65_534
 # What all nodes of a role have in common, as patterns in a node directory.
@@ -104,6 +105,8 @@ def create_node(
     node_directory.write_config(config)
     write_manifest(node_directory.path, owner.run)
     _copy_shared_files(directory.get_node_directory(template.node_name), node_directory, config)
+    if role is NodeRole.AGGREGATOR:
+        _copy_backup_dataset(ExportDirectory(directory.history_path, owner.run), node_directory)
     if role is NodeRole.REPLICA:
         node_directory.add_replica_key(seed := generate_seed())
         replica_key = SigningKey(seed).public_key
@@ -128,6 +131,7 @@ def _select_template(
     for config in configs:
         path = directory.get_node_directory(config.node_name).path
         has_files = any(any(path.glob(pattern)) for pattern in _SHARED_FILES[role])
+        has_files |= role is NodeRole.AGGREGATOR and directory.history_path.is_dir()
         if config.role is role and config.node_name in names and has_files:
             return config
     if role is NodeRole.REFEREE:
@@ -160,6 +164,17 @@ def _copy_shared_files(source: NodeDirectory, target: NodeDirectory, config: Nod
     disk = FileDisk(target.path)
     for link_directory in link_directories:
         disk.sync_names(link_directory.absolute())
+
+
+def _copy_backup_dataset(history: ExportDirectory, target: NodeDirectory) -> None:
+    """A backup has one copy of the datasets, outside its nodes' directories."""
+    stored = history.stored_dataset
+    for path in stored.text_path, stored.removed_path, *stored.shards_path.rglob("*"):
+        name = path.relative_to(history.root)
+        target_path = target.dataset_path if path == stored.text_path else target.path / name
+        if path.is_file() and not target_path.exists():
+            with replace_file(target_path) as temporary_path:
+                shutil.copyfile(path, temporary_path)
 
 
 def _select_port(addresses: Sequence[tuple[str, int]], host: str, port: int | None) -> int:

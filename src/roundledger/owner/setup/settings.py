@@ -363,6 +363,8 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     nodes: NodeSettings = NodeSettings()
     # `hand-over` notes here the last order of the old run that this file reflects.
     parent_order_count: Unsigned | None = None
+    # `restore` notes here the round of the lost run from which `last_round` counts.
+    parent_round_number: Unsigned | None = None
 
     def check_schedule(self, step_count: int = 0) -> None:
         """Raise if every round would have the rate 0, after `step_count` inherited steps."""

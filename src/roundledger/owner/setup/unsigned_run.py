@@ -38,6 +38,7 @@ from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import write_file
 from roundledger.storage.staging import STAGING_NAME, stage_files
+from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import (
     InitialStripeSource,
     build_initial_state,
@@ -177,6 +178,10 @@ class UnsignedRun:
                 )
             if node.role == NodeRole.AGGREGATOR and not run.manifest.recipe.shards:
                 write_file(node_directory.dataset_path, text)
+            if node.role == NodeRole.AGGREGATOR and self._predecessor:
+                # Installed over the predecessor's directory, it replaces that run's list.
+                paths = node_directory.dataset_path, node_directory.shards_path
+                StoredDataset(run.manifest.recipe, *paths).clear_removed()
 
     def _write_identities(self, staged: RunDirectory, run: Run) -> None:
         hosts = {node.name: node.host for node in self.placement.nodes}

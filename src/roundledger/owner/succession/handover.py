@@ -114,6 +114,7 @@ def build_successor_settings(owner: Owner) -> RunSettings:
         training=training,
         model=model,
         parent=None,
+        parent_round_number=None,
         cluster=replace(settings.cluster, first_port=settings.cluster.first_port + PORT_OFFSET),
     )
 

@@ -24,7 +24,7 @@ from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.nodes import ChangeReplicas, NodeChange
 from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeConfig, NodeDirectory, NodeSettings
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
@@ -198,12 +198,20 @@ def _apply_hosts(
 
 
 def _apply_node_settings(settings: NodeSettings, configs: Sequence[NodeConfig]) -> NodeSettings:
-    """Take each table on which all nodes that use it agree."""
+    """Take the table that most of its nodes have, but none that lacks another node's bucket."""
     for name in NodeSettings.__struct_fields__:
         is_common = name not in [role.value for role in NodeRole]
         tables = [
             getattr(item.settings, name) for item in configs if is_common or item.role.value == name
         ]
-        if tables and all(table == tables[0] for table in tables):
-            settings = replace(settings, **{name: tables[0]})
+        if tables:
+            ranks = [
+                (_count_buckets(table), tables.count(table), table == getattr(settings, name))
+                for table in tables
+            ]
+            settings = replace(settings, **{name: tables[ranks.index(max(ranks))]})
     return settings
+
+
+def _count_buckets(table: object) -> int:
+    return len(table.list_archives()) if isinstance(table, AggregatorSettings) else 0

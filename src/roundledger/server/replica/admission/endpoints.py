@@ -18,4 +18,4 @@ def bind_admission_endpoints(
     ProfileService(applier, writes).bind_endpoints(service)
     SuccessionService(context, applier, writes).bind_endpoints(service)
     RankingService(applier).bind_endpoints(service)
-    OwnershipService(applier).bind_endpoints(service)
+    OwnershipService(applier, writes.log_inherited_orders).bind_endpoints(service)

@@ -1,6 +1,7 @@
 """Tells what the owner has issued: numbers, orders and takedowns."""
 
 from bisect import bisect_right
+from collections.abc import Awaitable, Callable
 
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Read
@@ -13,7 +14,10 @@ MAX_LISTED_ORDER_BYTES = 64 * 1024
 
 
 class OwnershipService:
-    def __init__(self, applier: Applier) -> None:
+    def __init__(
+        self, applier: Applier, log_inherited_orders: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        self._log_inherited_orders = log_inherited_orders
         self._applier = applier
         self._state = applier.state
 
@@ -43,6 +47,8 @@ class OwnershipService:
         return ownership.OrdersReply(self._state.position, tuple(orders[start:stop]))
 
     async def get_takedowns(self, request: Read) -> ownership.Takedowns:
+        if self._log_inherited_orders:  # They add a successor's datasets and exclusions.
+            await self._log_inherited_orders()
         await self._applier.synchronize()
         await self._applier.prepare_read(request)
         state = self._state
