@@ -221,3 +221,17 @@ async def test_requests_that_coincide_on_idle_links_show_no_congestion():
         await asyncio.gather(*(admission.wait_for_turn(item, 0, ROUND_MS) for item in headers))
         await asyncio.sleep(0.2)
     assert not admission.is_congested()
+
+
+@run_simulated
+async def test_small_payloads_wait_for_no_turn_after_a_slow_write():
+    admission = UploadAdmission()
+    admission.update_parameters(1300, ROUND_MS)
+    admission.start_write("write", 1300)
+    await asyncio.sleep(20)
+    admission.finish_write("write", is_durable=True)
+    start_ms = get_monotonic_ms()
+    await asyncio.gather(
+        *(admission.wait_for_turn(build_header(i), 0, ROUND_MS) for i in range(99))
+    )
+    assert get_monotonic_ms() == start_ms and not admission.is_congested()

@@ -7,6 +7,7 @@ from collections import Counter
 
 import pytest
 
+from roundledger.network.congestion import FlowSample, reduce_samples
 from roundledger.network.link_scheduler import CONFIGURED_RATE_FRACTION, Flow, LinkScheduler
 from roundledger.protocol.replies import QueuedError
 from roundledger.protocol.rpc import Priority
@@ -132,3 +133,26 @@ def test_turn_is_large_enough_for_an_immediate_acknowledgement(link):
         turn = link.scheduler.acquire_bytes(Flow("client", connection), Priority.BULK, 2**20)
         segment_bytes = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
         assert link.loop.run_until_complete(turn) >= 2 * segment_bytes > 8192
+
+
+def test_slow_connections_of_one_address_do_not_lower_the_rate_of_another(link, monkeypatch):
+    monkeypatch.setattr(Flow, "detect_congestion", lambda flow, *_: flow.address == "slow")
+    link.scheduler = LinkScheduler()
+    link.tasks.append(link.loop.create_task(link.scheduler.run()))
+    for index in range(8):
+        link.start_transfer(f"slow {index}", address="slow")
+    link.measure_shares(5)
+    assert link.loop.run_until_complete(describe_overload(link)) is None
+    link.start_transfer("fast")
+    link.measure_shares(9)
+    assert link.measure_shares(0.5)["fast"] > 2
+
+
+async def describe_overload(link):
+    return link.scheduler.describe_overload()
+
+
+def test_address_with_a_small_part_of_the_bytes_has_no_vote():
+    slow = [FlowSample(f"slow {index}", 10_000, True) for index in range(8)]
+    assert reduce_samples([*slow, FlowSample("other", 20_000, False)]) == [True] * 8 + [False]
+    assert reduce_samples([*slow, FlowSample("fast", 10**6, None)]) == [None]

@@ -1,14 +1,14 @@
 """Finds the rate at which a node's outgoing link is full. See journal/link-priorities.md.
 
 A full link queues or drops the packets of nearly every connection, whereas a slow client affects
-only its own. So the kernel's statistics of a few connections tell the two apart.
+only those of its address. So the kernel's statistics of a few connections tell the two apart.
 """
 
 import math
 import socket
 import struct
 import sys
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -32,6 +32,8 @@ CONGESTED_FRACTION = 2 / 3
 CONGESTION_ONSET_FRACTION = 1 / 4
 # One connection cannot show whether the link or its client is the bottleneck.
 MIN_SAMPLE_COUNT = 2
+# An address that gets this many times less than another is limited by its own line.
+MAX_ADDRESS_BYTES_RATIO = 16
 # The samples of this many intervals after a decrease still show the earlier rate.
 FEEDBACK_INTERVAL_COUNT = 5
 MEAN_INTERVAL_COUNT = 3
@@ -121,6 +123,32 @@ def is_congested(
     return rtt_us > base_rtt_us + MAX_QUEUE_DELAY_US
 
 
+class FlowSample(NamedTuple):
+    address: str
+    granted_bytes: int
+    is_congested: bool | None
+
+
+def reduce_samples(samples: Sequence[FlowSample]) -> list[bool | None]:
+    """Give each address one vote, because its connections share its own bottleneck.
+
+    The connections of a lone address vote separately. It may be a fleet behind one router, and
+    a wrong estimate slows no other address.
+    """
+    byte_counts: Counter[str] = Counter()
+    for sample in samples:
+        byte_counts[sample.address] += sample.granted_bytes
+    min_bytes = max(byte_counts.values(), default=0) / MAX_ADDRESS_BYTES_RATIO
+    samples = [sample for sample in samples if byte_counts[sample.address] >= min_bytes]
+    results_by_address: defaultdict[str, list[bool]] = defaultdict(list)
+    for sample in samples:
+        if sample.is_congested is not None:
+            results_by_address[sample.address].append(sample.is_congested)
+    if len(results_by_address) <= 1:
+        return [sample.is_congested for sample in samples]
+    return [2 * sum(results) >= len(results) for results in results_by_address.values()]
+
+
 class RateController:
     """Takes one observation per interval, and has no clock or socket."""
 
@@ -149,7 +177,7 @@ class RateController:
         is_disturbed: bool,
         is_for_hosts: bool = False,
     ) -> None:
-        """`results` has one `is_congested` per connection. `is_limiting`: a transfer waited.
+        """`results` is from `reduce_samples`. `is_limiting`: a transfer waited.
 
         `is_disturbed`: a burst of unpaced bytes, in either direction, may have filled the link.
         `is_for_hosts`: no reader's transfer waits.

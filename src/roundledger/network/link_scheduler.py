@@ -15,10 +15,12 @@ from dataclasses import dataclass, field
 from roundledger.network.congestion import (
     INTERVAL_SECONDS,
     KIBIBYTE,
+    FlowSample,
     RateController,
     TcpStatistics,
     is_congested,
     read_statistics,
+    reduce_samples,
 )
 from roundledger.network.relay_monitor import RelayMonitor
 from roundledger.protocol.replies import QueuedError
@@ -50,6 +52,8 @@ MAX_SAMPLE_COUNT = 32
 DISTURBED_INTERVAL_COUNT = 3
 # The link is full while this many transfers wait for it, and its rate is known.
 MIN_FULL_TRANSFER_COUNT = 4
+# Fewer transfers of a lone address may be one client, which waits for its own line.
+MIN_FULL_TRANSFER_COUNT_OF_ONE_ADDRESS = 24
 # Deltas start faster than the link sends them by this factor, because a host may be slower.
 START_RATE_GAIN = 1.1
 
@@ -116,6 +120,16 @@ class _TurnQueue:
             self.size -= 1
             if not waiters:
                 del self._waiters[flow.address]
+
+    def count_addresses(self) -> int:
+        return len(self._waiters)
+
+    def advance_to_new_address(self, other: "_TurnQueue") -> bool:
+        """Return whether the next address is absent from `other`. If not, it goes to the end."""
+        if (address := next(iter(self._waiters))) not in other._waiters:
+            return True
+        self._waiters.move_to_end(address)
+        return False
 
     def pop_waiter(self) -> tuple[Flow, asyncio.Future[None]]:
         address, waiters = self._waiters.popitem(last=False)
@@ -194,10 +208,11 @@ class LinkScheduler:
                 f"its link, or those of most of its group, is full of uploads and their relays, "
                 f"of which it sends about {8e-6 * relay_rate:.0f} Mbit/s"
             )
-        if (
-            not self._is_rate_known()
-            or (count := self.count_waiting_transfers()) < MIN_FULL_TRANSFER_COUNT
-        ):
+        min_count = MIN_FULL_TRANSFER_COUNT
+        addresses = {flow.address for item in self._earlier_intervals for flow in item.flow_bytes}
+        if len(addresses) == 1 and not self._configured_rate:
+            min_count = MIN_FULL_TRANSFER_COUNT_OF_ONE_ADDRESS
+        if not self._is_rate_known() or (count := self.count_waiting_transfers()) < min_count:
             return None
         return (
             f"its outgoing link is full at about {8e-6 * self.bytes_per_second:.0f} Mbit/s, and "
@@ -321,7 +336,14 @@ class LinkScheduler:
         """A transfer that waits for its own client is in no queue, so it excludes nobody."""
         rate, running_count = self.bytes_per_second, queues.running.size
         max_count = max(MIN_RUNNING_COUNT, rate / self._controller.transfer_bytes_per_second)
-        has_room = queues.queued.size and running_count < max_count
+        # Addresses take turns, so a new one gets a useful rate beside another's many transfers.
+        has_room = queues.queued.size and (
+            running_count < max_count
+            or (
+                queues.running.count_addresses() + 1 < max_count
+                and queues.queued.advance_to_new_address(queues.running)
+            )
+        )
         flow, granted = (queues.queued if has_room else queues.running).pop_waiter()
         if granted.done():
             return
@@ -342,13 +364,17 @@ class LinkScheduler:
     def _finish_interval(self) -> None:
         rate, current, earlier = self.bytes_per_second, self._interval, self._earlier_intervals
         # The bytes of the current interval have had no time to show anything.
-        results = (
-            flow.detect_congestion(statistics, current.flow_bytes[flow])
+        samples = (
+            FlowSample(
+                flow.address,
+                earlier[-1].flow_bytes[flow],
+                flow.detect_congestion(statistics, current.flow_bytes[flow]),
+            )
             for flow, statistics in earlier[-1].statistics.items()
         )
         if not self._configured_rate:
             self._controller.observe_interval(
-                list(results),
+                reduce_samples(list(samples)),
                 current.sent_bytes,
                 is_limiting=current.has_waited,
                 is_for_hosts=not self._queues[Priority.BULK].size,

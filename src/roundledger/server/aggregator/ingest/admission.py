@@ -148,6 +148,8 @@ class UploadAdmission:
 
         Also without congestion here, because all hosts of a congested member may have come.
         """
+        if self._payload_bytes < MIN_QUEUED_PAYLOAD_BYTES:
+            return  # Latency bounds the rate of such writes, so turns would keep it low.
         rank = _rank_upload(header, stripe_index)
         if self._served_ranks.get(rank):
             rank = rank._replace(is_repeated=True)
