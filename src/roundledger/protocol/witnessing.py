@@ -19,7 +19,7 @@ from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.rpc import Endpoint, Route
-from roundledger.protocol.signatures import KeySeed, PublicKey
+from roundledger.protocol.signatures import KeySeed, PublicKey, SigningKey
 
 MAX_WITNESS_COUNT = 32
 MAX_NOTE_CHARACTERS = 64 * 1024
@@ -114,6 +114,8 @@ class WitnessKey:
                 "and @, such as witness.example.org"
             )
         self._key = nacl.signing.SigningKey(seed)
+        # The same key. No statement starts like the message of a note.
+        self.credential_key = SigningKey(seed)
         self.witness = Witness(name, bytes(self._key.verify_key))
 
     def sign_note(self, text: str, time_seconds: int) -> str:

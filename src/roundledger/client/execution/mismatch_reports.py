@@ -13,6 +13,7 @@ from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.replies import RequestError
+from roundledger.protocol.upload_credentials import format_credential
 
 # A referee executes a report only while it is idle.
 ANSWER_TIMEOUT_ROUNDS = 8
@@ -32,13 +33,14 @@ async def is_mismatch_shared(context: ParticipantContext, error: ReferenceMismat
     if error.header is None or not resources.referee_names:
         return False
     timeout_ms = max(MIN_ANSWER_TIMEOUT_MS, ANSWER_TIMEOUT_ROUNDS * resources.round_ms)
-    start_ms = get_monotonic_ms()
+    start_ms, run_id = get_monotonic_ms(), context.run.run_id
+    credential = format_credential(run_id, context.participant_index, context.signing_key)
     while (elapsed_ms := get_monotonic_ms() - start_ms) < timeout_ms:
         if elapsed_ms >= NOTICE_DELAY_MS:
             context.emit_event(RequestFailed(f"waiting for the referee, because {error}"))
         for name in resources.referee_names:
             with suppress(RequestError):
-                request = FakeReport(error.header, session.position.log_index)
+                request = FakeReport(error.header, session.position.log_index, credential)
                 reply = await session.transport.call(
                     name, REPORT_FAKE, request, timeout_ms=REQUEST_TIMEOUT_MS
                 )

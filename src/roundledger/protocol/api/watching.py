@@ -1,5 +1,9 @@
 """The referee's endpoint for outsiders, who have no key."""
 
+from typing import Annotated
+
+import msgspec
+
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.encoding import Message, Unsigned
@@ -9,6 +13,8 @@ from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 class FakeReport(Message, frozen=True):
     header: Header
     min_log_index: Unsigned = 0
+    # With that of a listed witness or an active participant, it precedes the reports without one.
+    credential: Annotated[str, msgspec.Meta(max_length=400)] = ""
 
 
 class FakeReportReply(Reply, frozen=True):

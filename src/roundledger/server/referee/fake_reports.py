@@ -7,6 +7,8 @@ nothing unless its own result differs too.
 import asyncio
 import logging
 from collections.abc import Callable, Iterable
+from contextlib import suppress
+from enum import IntEnum
 from typing import NoReturn
 
 from roundledger.client.calls.reader import Reader
@@ -17,22 +19,38 @@ from roundledger.protocol.api.watching import FakeReport, FakeReportReply
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.rpc import caller_address
+from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.upload_credentials import (
+    FIRST_WITNESS_INDEX,
+    CredentialVerifier,
+    list_witness_keys,
+)
 from roundledger.server.caching import LruCache
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.key_limits import MAX_TRACKED_KEY_COUNT, KeyLimiter
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.suspect_cases import SuspectCases
+from roundledger.server.serving import find_active_key
 from roundledger.server.waiting import ChangeNotifier
 
+# Of anonymous senders. A key always has room for one.
 MAX_PENDING_COUNT = 64
-# After a false report, its address is ignored for this many round lengths.
+# After a false report, its sender is ignored for this many round lengths.
 SUSPENSION_ROUND_COUNT = 100
-# And the referee pauses for this multiple of the time that the report took.
+# And reports of its rank or a later one wait for this multiple of the time that the report took.
 PAUSE_FACTOR = 9
 
 logger = logging.getLogger(__name__)
+
+
+class _Rank(IntEnum):
+    # Or the owner.
+    WITNESS = 0
+    PARTICIPANT = 1
+    ANONYMOUS = 2
 
 
 class FakeReports:
@@ -48,8 +66,10 @@ class FakeReports:
         self._suspect_cases = suspect_cases
         self._notify_change = notify_change
         self._limiter = KeyLimiter(lambda: follower.state.position)
-        # By address, oldest first. Each has one at a time.
-        self._pending: dict[str, Header] = {}
+        self._credentials = CredentialVerifier(follower.state.run_id, self._find_key)
+        # By sender, which is a key or an address, oldest first. Each has one at a time.
+        self._pending: dict[_Rank, dict[str, Header]] = {rank: {} for rank in _Rank}
+        self._pause_end_ms = dict.fromkeys(_Rank, 0)
         self._suspended_until_ms: LruCache[str, int] = LruCache(MAX_TRACKED_KEY_COUNT)
         self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
@@ -59,15 +79,16 @@ class FakeReports:
     async def submit_report(self, request: FakeReport) -> FakeReportReply:
         await self._limiter.delay_reply(None)
         await self._follower.wait_for_index(request.min_log_index)
-        address = caller_address.get()
-        is_suspended = get_monotonic_ms() < (self._suspended_until_ms.get(address) or 0)
-        is_full = address in self._pending or len(self._pending) >= MAX_PENDING_COUNT
-        if not (is_suspended or is_full):
-            self._pending[address] = request.header
+        rank, sender = self._identify_sender(request)
+        pending = self._pending[rank]
+        is_suspended = get_monotonic_ms() < (self._suspended_until_ms.get(sender) or 0)
+        is_full = rank is _Rank.ANONYMOUS and len(pending) >= MAX_PENDING_COUNT
+        if not (is_suspended or is_full or sender in pending):
+            pending[sender] = request.header
             self._changes.notify()
         return FakeReportReply(
             self._follower.state.position,
-            is_taken=self._pending.get(address) == request.header,
+            is_taken=pending.get(sender) == request.header,
             is_reproduced=self._is_reproduced.get(request.header),
             has_suspected_fake=any(True for _ in self._suspect_cases),
         )
@@ -81,8 +102,8 @@ class FakeReports:
 
     async def run(self) -> NoReturn:
         while True:
-            await self._changes.wait_until(lambda: bool(self._is_idle and self._pending), None)
-            (address, header), start_ms = next(iter(self._pending.items())), get_monotonic_ms()
+            rank, header = await self._wait_for_report()
+            start_ms = get_monotonic_ms()
             is_false = False
             try:
                 is_false = self._is_reproduced.put(header, not await self._check_report(header))
@@ -91,11 +112,43 @@ class FakeReports:
             except RoundledgerError as error:
                 logger.info("cannot check the reported fake of %s: %s", header.slot, error)
             self._current, now_ms = None, get_monotonic_ms()
-            if is_false:
-                duration_ms = SUSPENSION_ROUND_COUNT * self._follower.state.policy.round_ms
-                self._suspended_until_ms.put(address, now_ms + duration_ms)
-            del self._pending[address]
-            await asyncio.sleep(PAUSE_FACTOR * (now_ms - start_ms) / 1000)
+            self._remove_reports(header, is_false=is_false)
+            end_ms = now_ms + PAUSE_FACTOR * (now_ms - start_ms)
+            for later_rank in list(_Rank)[rank:]:
+                self._pause_end_ms[later_rank] = max(self._pause_end_ms[later_rank], end_ms)
+
+    def _find_key(self, index: ParticipantIndex) -> PublicKey | None:
+        state = self._follower.state
+        return find_active_key(state, index) or list_witness_keys(state.manifest).get(index)
+
+    def _identify_sender(self, request: FakeReport) -> tuple[_Rank, str]:
+        if (index := self._credentials.find_signer(request.credential)) is None:
+            return _Rank.ANONYMOUS, caller_address.get()
+        return _Rank.WITNESS if index >= FIRST_WITNESS_INDEX else _Rank.PARTICIPANT, f"key {index}"
+
+    async def _wait_for_report(self) -> tuple[_Rank, Header]:
+        """Within a rank, non-final rounds go first, because a rollback can still undo them."""
+        while True:
+            rank = next((rank for rank, pending in self._pending.items() if pending), None)
+            if rank is None or not self._is_idle:
+                await self._changes.wait_for_change()
+            elif (delay_ms := self._pause_end_ms[rank] - get_monotonic_ms()) > 0:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(delay_ms / 1000):
+                        await self._changes.wait_for_change()
+            else:
+                break
+        final_round, headers = self._follower.state.final_round, self._pending[rank].values()
+        return rank, min(headers, key=lambda item: item.slot.round_number <= final_round)
+
+    def _remove_reports(self, header: Header, *, is_false: bool) -> None:
+        """One execution answers all reports of `header`."""
+        duration_ms = SUSPENSION_ROUND_COUNT * self._follower.state.policy.round_ms
+        for pending in self._pending.values():
+            for sender in [sender for sender, item in pending.items() if item == header]:
+                del pending[sender]
+                if is_false:
+                    self._suspended_until_ms.put(sender, get_monotonic_ms() + duration_ms)
 
     async def _check_report(self, header: Header) -> bool:
         """Return False if the referee's execution confirms `header`."""
