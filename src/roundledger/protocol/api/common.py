@@ -3,8 +3,8 @@
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.replies import Position
 
-# Nodes shorten a longer `wait_ms` to this.
-MAX_WAIT_MS = 30_000
+# Nodes shorten a longer `wait_ms` to this. Many proxies end a request after 30 s.
+MAX_WAIT_MS = 25_000
 
 
 class Empty(Message, frozen=True):
