@@ -3,11 +3,15 @@
 **Found** by an independent test of the servers' limits, by a model that had not written the code. With 40 stripes and a hard limit of 1,024 open files, all aggregators ran out in the
 13th non-final round. Closing a segment needs a further file, so no round committed again.
 
-**Cause.** Each stripe keeps two descriptors per non-final round, and nothing budgeted them. Clients and peers could take seven eighths of the limit.
+**Cause.** Each stripe kept two descriptors per non-final round, and nothing budgeted them. Clients and peers could take seven eighths of the limit.
 
-**Fix.** An aggregator reserves `2 * stripes * (history_bound + 1) + 128` descriptors besides the peers' eighth, and clients get only the rest. If fewer than 64 remain, it refuses to start and
-names the limit that it needs. If a move raises the need later, it lowers its connections, and reports `open_files` if that is not enough.
+**Fix.** A process keeps 128 segments open, divided among its stripes: those of the latest rounds. An older one is open only during a write. Reads already opened their own descriptor.
+A segment is closed only after its sync, and one whose size has changed meanwhile is indexed again and repaired. Clients leave at least 384 descriptors.
 
-**Rejected.** Closing idle segments: the kernel may report a failed write-back only to a descriptor that was open at the time, and a segment is renamed and replaced while it is read.
+**Tried first.** Reserving `2 * stripes * (history_bound + 1)` descriptors, and refusing to start with fewer. That passed the case, but 4,096 stripes needed 160,000, and a move could still exceed the limit.
+Closing every segment after each write would add five system calls to each upload's commit, each of which takes the interpreter's lock again; that was not measured.
 
-**Test.** `tests/aggregator/test_descriptors.py`.
+**Cost.** A write to a closed segment takes two more syncs, of the file and of its directory. With up to 7 stripes that happens only once per round after a restart; with 16, also for rounds that are
+8 or more behind the latest; with over 128, for every batch. Below a limit of 3,072 open files, clients get fewer connections: 512 instead of 768 at 1,024.
+
+**Tests.** The last two of `tests/aggregator/test_round_store.py`.

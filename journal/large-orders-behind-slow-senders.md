@@ -6,6 +6,10 @@
 
 **Fix.** A command that signs an order also sends a credential of the owner's key. Earlier releases ignore it.
 
-**Open.** `submit` of an order file sends none, because it may run without that key.
+Order files carry that credential too, and `submit --sign-again` uses the owner's key. Enrolled keys could hold the whole reserved quarter, and so delay their own revocation.
+The owner therefore has room for one body beyond the limit.
 
-**Test.** `tests/integration/test_large_orders.py`.
+**No fix** for an order file of 0.3.0 or earlier on a machine without the key. Sending its digest and signature in a header would prove nothing: the signature covers the order's
+bytes and not a digest, so a node can check it only after the body. Nothing else in such a file is secret.
+
+**Tests.** `tests/integration/test_large_orders.py`, and `test_keys_that_hold_all_body_memory_leave_one_body_to_the_owner` in `tests/network/test_limits.py`.

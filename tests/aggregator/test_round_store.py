@@ -2,21 +2,27 @@ import asyncio
 import gc
 import weakref
 
+import psutil
+import pytest
+
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.changes import StripeChanges
 from roundledger.server.aggregator.store.records import build_object
 from roundledger.server.aggregator.store.round_store import RoundStore
+from roundledger.storage.disk import FileDisk
 from tests.aggregator.cluster import run_simulated
 from tests.ledger.script import build_header
 from tests.simulation.disk import MemoryDisk
 
 
-def create_store(disk):
-    return RoundStore(disk, "open", lambda: 8, StripeChanges(), on_damage=lambda _: None)
+def create_store(disk, max_open_count=2, on_damage=lambda _: None):
+    return RoundStore(disk, "open", lambda: 8, StripeChanges(), on_damage, lambda: max_open_count)
 
 
-def build_update(host_index):
-    return build_object(1, build_header(Slot(1, bytes(32), host_index), host_index), b"payload")
+def build_update(host_index, round_number=1):
+    header = build_header(Slot(round_number, bytes(32), host_index), host_index)
+    return build_object(round_number, header, b"payload")
 
 
 @run_simulated
@@ -60,3 +66,43 @@ async def test_index_of_a_retired_round_is_freed_without_a_garbage_collection():
         assert index() is None
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("max_open_count", [0, 2])
+def test_old_rounds_hold_no_descriptor_and_still_take_writes(tmp_path, max_open_count):
+    def list_open_rounds():
+        paths = (item.path for item in psutil.Process().open_files() if str(tmp_path) in item.path)
+        return {int(path.removesuffix(".uploads")[-10:]) for path in paths}
+
+    async def scenario():
+        store = create_store(FileDisk(tmp_path), max_open_count)
+        updates = [build_update(index, number) for index in range(3) for number in range(1, 17)]
+        for update in updates:
+            await store.store([update])
+        await store.drop_records(1, lambda: {updates[0].label.digest})
+        await store.check_headers(2)
+        assert list_open_rounds() == set(range(17 - max_open_count, 17))
+        assert not store.suspect_rounds
+        restarted = create_store(FileDisk(tmp_path), max_open_count)
+        assert set(await restarted.recover()) == {item.label.identity for item in updates[1:]}
+        assert len(list_open_rounds()) == max_open_count
+        await store.retire(15)
+        await store.retire(16)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_write_to_a_segment_that_changed_while_closed_reports_damage(tmp_path, is_deleted):
+    async def scenario():
+        damaged_rounds, path = [], tmp_path / "open" / f"{1:010}.uploads"
+        store = create_store(FileDisk(tmp_path), 0, damaged_rounds.append)
+        await store.store([lost := build_update(0)])
+        path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-1])
+        with pytest.raises(UnavailableError):
+            await store.store([build_update(1)])
+        assert damaged_rounds == [1] and not store.holds(1, lost.label.digest)
+        await store.store([build_update(1)])
+        assert await create_store(FileDisk(tmp_path)).recover() == [build_update(1).label.identity]
+
+    asyncio.run(scenario())

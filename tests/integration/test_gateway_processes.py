@@ -91,12 +91,14 @@ async def check_gateways(test_run):
     old_certificate, other_path = await fetch_certificate(), cluster.nodes["aggregator-0"].directory
     renewal = (other_path / SERVER_IDENTITY_FILE).read_bytes()
     (cluster.nodes[NAME].directory / SERVER_IDENTITY_FILE).write_bytes(renewal)
-    replica.send_signal(signal.SIGHUP)
+    gateways = replica.children()
+    for process in (replica, *gateways):
+        process.send_signal(signal.SIGHUP)
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while old_certificate in [await fetch_certificate() for _ in range(4)]:  # noqa: ASYNC110
             await asyncio.sleep(0.1)
 
-    gateways = replica.children()
+    assert all(map(is_running, gateways))
     gateways[0].suspend()
     cluster.kill_nodes(NAME)
     await wait_for_condition(lambda: not any(map(is_running, gateways)))

@@ -28,6 +28,7 @@ from roundledger.protocol.api.stripes import (
     ObjectRead,
 )
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.upload_credentials import OWNER_INDEX
 from tests.network.support import (
     DIGEST,
     ECHO,
@@ -110,6 +111,12 @@ def test_waiters_are_granted_in_order_and_leak_nothing():
         assert share.used == 0
 
     asyncio.run(scenario())
+
+
+def test_keys_that_hold_all_body_memory_leave_one_body_to_the_owner():
+    share, owner_name = BodyShare(100), f"{BodyShare.KEY_PREFIX}{OWNER_INDEX}"
+    assert sum(share.try_acquire(f"{BodyShare.KEY_PREFIX}{index}", 10) for index in range(20)) == 10
+    assert [share.try_acquire(owner_name, 10) for _ in range(2)] == [True, False]
 
 
 def test_connections(open_connections):

@@ -150,7 +150,8 @@ def submit_order_file(
     owner = Owner(directory) if sign_again else None
 
     async def submit_file(session: Session) -> Sequence[Signed[Order]]:
-        present_credential(session, read_order_credential(order_file))
+        credential = owner.format_credential() if owner else read_order_credential(order_file)
+        present_credential(session, credential)
         await _check_removals(run_directory, session, orders)
         for order in orders:
             await _check_recommended_round(session, order.body.action)

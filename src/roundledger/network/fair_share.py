@@ -6,6 +6,8 @@ import itertools
 import math
 from collections import OrderedDict
 
+from roundledger.protocol.upload_credentials import OWNER_INDEX
+
 # The amount that an address holds, a sequence number and the address.
 _HeapEntry = tuple[int, int, str]
 
@@ -20,7 +22,6 @@ class FairShare:
 
     def __init__(self, capacity: int) -> None:
         self._capacity = self._total_capacity = capacity
-        self._process_count = 1
         self.used = 0
         # Not a `Counter`, whose missing and deleted keys each cost a Python call.
         self._held: dict[str, int] = {}
@@ -38,12 +39,7 @@ class FairShare:
         return self._held.get(address, 0)
 
     def divide_capacity(self, process_count: int) -> None:
-        self._process_count = process_count
         self._capacity = math.ceil(self._total_capacity / process_count)
-
-    def set_total_capacity(self, capacity: int) -> None:
-        self._total_capacity = capacity
-        self.divide_capacity(self._process_count)
 
     def is_contended(self, margin: int) -> bool:
         """Return whether more is used than one address can hold, by over `margin`."""
@@ -167,15 +163,21 @@ class TimeBudget(FairShare):
 
 
 class BodyShare(FairShare):
-    """Keeps its last quarter for holders whose names start with `KEY_PREFIX`, one grant each."""
+    """Keeps its last quarter for holders whose names start with `KEY_PREFIX`, one grant each.
+
+    The owner gets one grant beyond `capacity`, so that it can revoke the keys that hold the rest.
+    """
 
     KEY_PREFIX = "participant "
+    _OWNER_NAME = f"{KEY_PREFIX}{OWNER_INDEX}"
 
     def is_nearly_full(self) -> bool:
         return self.used > self._capacity - self._capacity // 4
 
     def has_capacity(self, address: str) -> bool:
         is_first_body = self._is_privileged(address) and address not in self._held
+        if is_first_body and address == self._OWNER_NAME:
+            return True
         return (is_first_body or not self.is_nearly_full()) and super().has_capacity(address)
 
     def _is_privileged(self, address: str) -> bool:

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from roundledger.concurrency import TaskScope
 from roundledger.ledger.table.compilation import load_imported_kernels
 from roundledger.network import runtime, tls
+from roundledger.network.child_processes import block_signal_in_children
 from roundledger.network.http_server import HttpServer
 from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
@@ -39,7 +40,6 @@ from roundledger.protocol.versions import FormatVersionError
 from roundledger.server import serving
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
-from roundledger.server.descriptors import DescriptorBudget
 from roundledger.server.garbage_collection import collect_garbage_periodically
 from roundledger.server.gateway.pool import GatewayPool
 from roundledger.server.health.certificate import ServerCertificate
@@ -70,6 +70,7 @@ def run_node(
 ) -> int:
     """Serve until SIGTERM or SIGINT, and return the exit status. The options override node.toml."""
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until it reloads the certificate.
+    block_signal_in_children(signal.SIGHUP)  # `systemctl kill` sends it to the whole unit.
     runtime.limit_loaded_thread_pools()
     runtime.limit_malloc_arenas()
     directory = NodeDirectory(path)
@@ -180,7 +181,7 @@ def _build_http_server(
     certificate: ServerCertificate | None,
 ) -> tuple[HttpServer, list[Callable[[], Coroutine[Any, Any, object]]]]:
     """Also return the functions that must run beside the server."""
-    settings = serving.limit_connections(config.settings.http, serving.CLIENT_DESCRIPTOR_FRACTION)
+    settings = serving.limit_connections(config.settings.http, serving.compute_client_fraction())
 
     def find_key(participant_index: ParticipantIndex) -> PublicKey | None:
         return serving.find_active_key(node.state, participant_index)
@@ -203,12 +204,6 @@ def _build_http_server(
     parts: list[Callable[[], Coroutine[Any, Any, object]]] = [stalls.run]
     if config.role is NodeRole.REPLICA:
         add_dashboard_routes(server, context.node_urls)
-    if config.role is NodeRole.AGGREGATOR:
-        descriptors = DescriptorBudget(
-            config.index, settings.max_connections, server.listener.share, context.problems
-        )
-        descriptors.verify_limit(node.state)
-        parts.append(lambda: descriptors.follow_ledger(lambda: node.state))
     describe_overload = server.describe_overload
     if config.role is not NodeRole.REFEREE:
         pool = GatewayPool(node, context, config, server, certificate, metrics.build_page)

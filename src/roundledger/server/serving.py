@@ -19,6 +19,8 @@ from roundledger.protocol.upload_credentials import OWNER_INDEX
 # Incoming connections cannot take the other file descriptors, which storage and calls need.
 CLIENT_DESCRIPTOR_FRACTION = 0.75
 PEER_DESCRIPTOR_FRACTION = 0.125
+# They always leave this many: two for each open segment of an aggregator, and 128 for the rest.
+MIN_RESERVED_DESCRIPTOR_COUNT = 384
 # The most that a connection holds besides counted bodies. See journal/client-limits.md.
 MAX_CONNECTION_BYTES = 256 * 1024
 CONNECTION_MEMORY_FRACTION = 0.25
@@ -31,6 +33,13 @@ logger = logging.getLogger(__name__)
 def count_memory_connections() -> int:
     memory_bytes = int(runtime.read_memory_limit_bytes() * CONNECTION_MEMORY_FRACTION)
     return memory_bytes // MAX_CONNECTION_BYTES
+
+
+def compute_client_fraction() -> float:
+    """Return the part of a node's file descriptors that clients may take."""
+    reserved_fraction = MIN_RESERVED_DESCRIPTOR_COUNT / runtime.raise_file_limit()
+    free_fraction = 1 - PEER_DESCRIPTOR_FRACTION - reserved_fraction
+    return min(CLIENT_DESCRIPTOR_FRACTION, max(free_fraction, PEER_DESCRIPTOR_FRACTION))
 
 
 def limit_connections(settings: _Settings, descriptor_fraction: float) -> _Settings:

@@ -30,6 +30,8 @@ class StripeHoldings:
         self.members: dict[int, GroupMember] = {}
         self._recovering: dict[int, GroupMember] = {}
         self._groups: tuple[StripeGroup, ...] = ()
+        self._counted_groups: tuple[StripeGroup, ...] = ()
+        self._planned_count = 0
         self._group_changes = ChangeNotifier()
 
     def get_member(self, stripe_index: int) -> GroupMember:
@@ -67,6 +69,16 @@ class StripeHoldings:
     def _list_held_indexes(self) -> list[int]:
         return list(filter(self._is_held, range(len(self._ledger.state.groups))))
 
+    def _count_planned_stripes(self) -> int:
+        """Each new member needs this count, so it is computed once per change of the groups."""
+        if (groups := self._ledger.state.groups) is not self._counted_groups:
+            self._counted_groups = groups
+            self._planned_count = sum(
+                self._own_index in (*group.holder_indexes, *group.planned_indexes)
+                for group in groups
+            )
+        return self._planned_count
+
     async def _follow_stripe(
         self, index: int, run_member: Callable[[GroupMember], Coroutine[Any, Any, None]]
     ) -> NoReturn:
@@ -88,11 +100,7 @@ class StripeHoldings:
         if index in self.members:
             return
         if index not in self._recovering:
-            state, own_index = self._ledger.state, self._own_index
-            held_count = sum(
-                own_index in (*group.holder_indexes, *group.planned_indexes)
-                for group in state.groups
-            )
+            state, held_count = self._ledger.state, self._count_planned_stripes()
             memory = self._shared.pacer.memory
             stripe = Stripe(state.manifest, self._settings, index, max(1, held_count), memory)
             self._recovering[index] = GroupMember(stripe, self._shared)

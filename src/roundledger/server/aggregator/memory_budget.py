@@ -98,6 +98,9 @@ class MemoryBudget:
         # By whether a round waits for the array. Only the holder of each lock polls.
         self._queues: defaultdict[bool, asyncio.Lock] = defaultdict(asyncio.Lock)
 
+    def count_stripes(self) -> int:
+        return max(1, len(self._stripes))
+
     @cached_property
     def _max_second_sum_count(self) -> int:
         return max(1, len(self._stripes) // 2)

@@ -51,6 +51,9 @@ class GroupCommit(Generic[ItemT, ResultT]):
         batch.completions.append(loop.create_future())
         return batch.completions[-1]
 
+    def is_idle(self) -> bool:
+        return not self._jobs
+
     async def wait_until_idle(self) -> None:
         while self._jobs:
             await asyncio.wait(self._jobs)

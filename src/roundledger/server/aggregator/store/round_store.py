@@ -8,6 +8,7 @@ import re
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from itertools import islice
 
 from roundledger.concurrency import await_shielded
@@ -17,16 +18,15 @@ from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.changes import StripeChanges
-from roundledger.server.aggregator.store.group_commit import GroupCommit
 from roundledger.server.aggregator.store.records import (
     Extent,
     Label,
     StoredObject,
-    append_objects,
     copy_records,
     parse_record,
     read_records,
 )
+from roundledger.server.aggregator.store.round_file import ChangedSegmentError, RoundFile
 from roundledger.server.aggregator.tasks import convert_storage_errors
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
@@ -34,51 +34,6 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX
 
 _SEGMENT_NAME = re.compile(r"([0-9]{10})\.uploads")
-
-
-class _RoundFile:
-    def __init__(
-        self, segment: SegmentFile, on_stored: Callable[[list[StoredObject]], None]
-    ) -> None:
-        self.segment = segment
-        self.writer = GroupCommit(self._append_objects, self._add_objects)
-        # By update digest or delta digest. It lists durable records only.
-        self.extents: dict[Digest, Extent] = {}
-        # By base digest: the update digests in the order of their arrival.
-        self.arrivals: dict[Digest, list[Digest]] = {}
-        self.headers: set[Header] = set()
-        # A seal whose updates are known to be in `extents`.
-        self.held_seal_index: int | None = None
-        self._on_stored = on_stored
-
-    def close(self) -> None:
-        self.segment.close()
-        del self.writer  # Its reference cycle would keep the index until a collection.
-
-    def add_record(self, label: Label, extent: Extent) -> None:
-        self.extents[label.digest] = extent
-        if not isinstance(label.identity, bytes):
-            header = label.identity.body
-            self.headers.add(header)
-            self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
-
-    def replace_segment(self, segment: SegmentFile, records: list[tuple[Label, Extent]]) -> None:
-        """Index a copy of the segment. `arrivals` stays, because running sums hold its indexes."""
-        self.segment.close()
-        self.segment, self.held_seal_index = segment, None
-        self.extents = {
-            label.digest: extent for label, extent in records if label.digest in self.extents
-        }
-        identities = (label.identity for label, _ in records)
-        self.headers = {item.body for item in identities if not isinstance(item, bytes)}
-
-    def _append_objects(self, objects: list[StoredObject]) -> list[int]:
-        return append_objects(self.segment, objects)
-
-    def _add_objects(self, objects: list[StoredObject], offsets: list[int]) -> None:
-        for stored, offset in zip(objects, offsets, strict=True):
-            self.add_record(stored.label, Extent(offset, len(stored.data)))
-        self._on_stored(objects)
 
 
 class RoundStore:
@@ -89,13 +44,16 @@ class RoundStore:
         get_max_recent_count: Callable[[], int],
         changes: StripeChanges,
         on_damage: Callable[[int], None],
+        get_max_open_count: Callable[[], int],
     ) -> None:
+        """The segments of the latest `get_max_open_count` rounds stay open between writes."""
+        self._get_max_open_count = get_max_open_count
         self._disk = disk
         self._directory = directory
         self._get_max_recent_count = get_max_recent_count
         self._changes = changes
         self._on_damage = on_damage
-        self._files: dict[int, _RoundFile] = {}
+        self._files: dict[int, RoundFile] = {}
         # Payloads that were just written, so that sums and screens need not read them back.
         self._recent_payloads: dict[Digest, Buffer] = {}
         # By round number: the objects that `store` has yet to make durable.
@@ -114,7 +72,9 @@ class RoundStore:
         for name in await asyncio.to_thread(self._disk.list_files, self._directory):
             if match := _SEGMENT_NAME.fullmatch(name):
                 number = int(match[1])
-                self._files[number] = await asyncio.to_thread(self._open_file, number, headers)
+                self._files[number] = await asyncio.to_thread(
+                    self._open_file, number, headers, stays_open=False
+                )
             elif _SEGMENT_NAME.fullmatch(name.removesuffix(TEMPORARY_SUFFIX)):
                 await asyncio.to_thread(self._disk.delete_file, f"{self._directory}/{name}")
         return headers
@@ -163,7 +123,7 @@ class RoundStore:
         return file.arrivals.get(base_digest, ()) if file else ()
 
     def get_file_bytes(self, round_number: int) -> int:
-        return self._files[round_number].segment.get_size()
+        return self._files[round_number].get_size()
 
     def get_extents(self, round_number: int, digests: Sequence[Digest]) -> list[Extent]:
         try:
@@ -200,10 +160,7 @@ class RoundStore:
         try:
             objects = await asyncio.to_thread(self._read_objects, segment.name, extents)
         except MissingFileError:
-            async with self._lock_round(round_number):
-                if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
-                    self._close_file(round_number)
-                    self._on_damage(round_number)
+            await self._forget_file(round_number, file)
             raise
         pairs = zip(digests, objects, strict=True)
         if damaged := [digest for digest, item in pairs if not item or item[0].digest != digest]:
@@ -245,7 +202,7 @@ class RoundStore:
         """Find damage in the headers of records that nothing reads, such as replaced ones."""
         if not (file := self._files.get(round_number)):
             return
-        if not await asyncio.to_thread(self._is_recoverable, file.segment):
+        if not await asyncio.to_thread(self._is_recoverable, file):
             # A concurrent append has the same effect, so `repair_segment` checks again.
             self.suspect_rounds.add(round_number)
             self._changes.notify()
@@ -255,7 +212,7 @@ class RoundStore:
         async with self._lock_round(round_number):
             if file := self._files.get(round_number):
                 try:
-                    if not await asyncio.to_thread(self._is_recoverable, file.segment):
+                    if not await asyncio.to_thread(self._is_recoverable, file):
                         await self._rewrite_segment(round_number, file, dict(file.extents))
                 except MissingFileError:
                     self._close_file(round_number)
@@ -327,11 +284,25 @@ class RoundStore:
         for round_number in self.list_rounds():
             self._close_file(round_number)
 
-    def _open_file(self, round_number: int, headers: list[SignedHeader]) -> _RoundFile:
+    def _is_recent(self, round_number: int) -> bool:
+        return max(round_number, *self._files, 0) - round_number < self._get_max_open_count()
+
+    def _release_old_segments(self) -> None:
+        for number, file in self._files.items():
+            file.stays_open = self._is_recent(number)
+            if number not in self._locked_rounds and file.writer.is_idle():
+                file.release_descriptors()
+
+    def _open_file(
+        self, round_number: int, headers: list[SignedHeader], *, stays_open: bool
+    ) -> RoundFile:
         """Open or create a segment, and add the headers that it holds to `headers`."""
         name = self._format_name(round_number)
-        file = _RoundFile(
-            SegmentFile(self._disk, name, create=True, is_cached=False), self._cache_payloads
+        file = RoundFile(
+            self._disk,
+            SegmentFile(self._disk, name, create=True, is_cached=False),
+            self._cache_payloads,
+            stays_open=stays_open,
         )
         try:
             for record in file.segment.recover() if file.segment.get_size() else ():
@@ -343,6 +314,7 @@ class RoundStore:
         except StorageError:
             file.close()
             raise
+        file.release_descriptors()
         return file
 
     def _read_objects(
@@ -351,12 +323,12 @@ class RoundStore:
         with SegmentFile(self._disk, name, is_cached=False) as segment:
             return [parse_record(item) if item else None for item in read_records(segment, extents)]
 
-    def _is_recoverable(self, segment: SegmentFile) -> bool:
-        with SegmentFile(self._disk, segment.name) as current:
-            return current.get_size() == segment.get_size() and current.has_intact_headers()
+    def _is_recoverable(self, file: RoundFile) -> bool:
+        with SegmentFile(self._disk, file.segment.name) as current:
+            return current.get_size() == file.get_size() and current.has_intact_headers()
 
     async def _rewrite_segment(
-        self, round_number: int, file: _RoundFile, extents: Mapping[Digest, Extent]
+        self, round_number: int, file: RoundFile, extents: Mapping[Digest, Extent]
     ) -> None:
         """Copy only `extents`. Scanning past a damaged header would trust hosts' payloads."""
         name = file.segment.name
@@ -365,8 +337,11 @@ class RoundStore:
         def write_copy() -> list[tuple[Label, Extent]]:
             self._disk.delete_file(temporary_name)
             try:
-                with SegmentFile(self._disk, temporary_name, create=True) as target:
-                    return copy_records(file.segment, target, sorted(extents.values()))
+                with (
+                    file.open_for_reading() as source,
+                    SegmentFile(self._disk, temporary_name, create=True) as target,
+                ):
+                    return copy_records(source, target, sorted(extents.values()))
             except StorageError:
                 self._disk.delete_file(temporary_name)
                 raise
@@ -379,6 +354,7 @@ class RoundStore:
         try:
             file.replace_segment(await asyncio.to_thread(replace_file), records)
             await asyncio.to_thread(file.segment.sync)
+            file.release_descriptors()
         except StorageError:
             # The name may refer to either file, so the next write indexes it again.
             self._close_file(round_number)
@@ -393,19 +369,31 @@ class RoundStore:
         while (file := self._files.get(round_number)) is None:
             await await_shielded(self._start_opening(round_number))
             await self._wait_until_unlocked(round_number)
+        file.stays_open = self._is_recent(round_number)
         if error := await file.writer.submit_items(objects):
+            if isinstance(error, ChangedSegmentError):
+                await self._forget_file(round_number, file)
             raise error
 
-    def _start_opening(self, round_number: int) -> asyncio.Future[_RoundFile]:
+    async def _forget_file(self, round_number: int, file: RoundFile) -> None:
+        """The next write indexes whatever the disk holds."""
+        async with self._lock_round(round_number):
+            if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
+                self._close_file(round_number)
+                self._on_damage(round_number)
+
+    def _start_opening(self, round_number: int) -> asyncio.Future[RoundFile]:
         """Lock the round until the thread ends: its recovery would truncate concurrent writes."""
 
-        def finish_opening(job: asyncio.Future[_RoundFile]) -> None:
+        def finish_opening(job: asyncio.Future[RoundFile]) -> None:
             self._unlock_round(round_number)
             if job.exception() is None:
                 self._files[round_number] = job.result()
+                self._release_old_segments()
 
         self._locked_rounds.add(round_number)
-        job = asyncio.get_running_loop().run_in_executor(None, self._open_file, round_number, [])
+        open_file = partial(self._open_file, stays_open=self._is_recent(round_number))
+        job = asyncio.get_running_loop().run_in_executor(None, open_file, round_number, [])
         job.add_done_callback(finish_opening)
         return job
 

@@ -48,12 +48,15 @@ class DiskSpace:
         # The total of the other aggregators on this file system, which the leader reports.
         self.neighbor_reservation = DiskReservation(0, 0)
         self.free_bytes = 0
+        # Every stripe asks for it. Like `free_bytes`, it has the snapshots of the last measurement.
+        self._cached_reservation: tuple[tuple[int, int, int], DiskReservation] | None = None
 
     async def measure_disk(self) -> None:
         try:
             self.free_bytes = await asyncio.to_thread(self._context.disk.get_free_bytes)
         except StorageError:
             self.free_bytes = 0
+        self._cached_reservation = None
         if self.can_open_round():
             self._context.problems.clear_problem("disk_space")
         else:
@@ -102,5 +105,9 @@ class DiskSpace:
         self.free_bytes -= byte_count
 
     def _count_reserved_bytes(self, round_count: int) -> int:
-        reservations = self.compute_reservation(), self.neighbor_reservation
+        state = self._ledger.state
+        key = len(state.active_hosts), len(state.rounds), len(self._stripes)
+        if self._cached_reservation is None or self._cached_reservation[0] != key:
+            self._cached_reservation = key, self.compute_reservation()
+        reservations = self._cached_reservation[1], self.neighbor_reservation
         return sum(item.fixed_bytes + round_count * item.round_bytes for item in reservations)

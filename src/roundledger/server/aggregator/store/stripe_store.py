@@ -25,6 +25,7 @@ from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, Final
 from roundledger.server.aggregator.store.history_store import FinalRoundStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
 from roundledger.server.aggregator.store.remote_backups import RemoteBackups
+from roundledger.server.aggregator.store.round_file import MAX_OPEN_SEGMENT_COUNT
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.space import DiskSpace, SpaceUse
@@ -74,6 +75,7 @@ class StripeStore:
             lambda: max(min_recent_count, self.count_cacheable_updates()),
             self.changes,
             self.record_damage,
+            lambda: MAX_OPEN_SEGMENT_COUNT // stripe.memory.count_stripes(),
         )
         self.archive = ArchivedRounds(archive, ledger.state.run_id, stripe) if archive else None
         self.history = FinalRoundStore(
