@@ -11,13 +11,14 @@ from roundledger.ledger.audits.final_audits import (
 )
 from roundledger.ledger.audits.pardons import (
     is_pardoned,
+    is_punishable,
     is_replayable,
     is_round_pardoned,
     is_slot_pardoned,
     record_disproved_pass,
 )
 from roundledger.ledger.audits.presumed_passes import discard_presumed_passes, list_presumed_passers
-from roundledger.ledger.audits.probation import grant_probation
+from roundledger.ledger.audits.probation import exhaust_pending_probation, grant_probation
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.audits.trials import complete_trial, has_trial
 from roundledger.ledger.rollback import apply_convictions
@@ -318,6 +319,10 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     verdict, header = command.verdict, command.verdict.header.body
     convictions = list_convictions(state, command)
     false_passers = _list_false_passers(state, command)
+    for index, offence, _ in _iterate_offences(state, command):
+        is_challenger = index != header.executor_index and offence is not Offence.FALSE_PASS
+        if is_challenger and not is_pardoned(state, index, header):
+            exhaust_pending_probation(state, index, header.slot)
     is_final = _is_about_final_slot(state, command)
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
@@ -347,18 +352,21 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
 
 
 def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
-    executor_index = proof.first.body.executor_index
+    executor_index, slot = proof.first.body.executor_index, proof.first.body.slot
     if not proof.is_conflicting:
         raise RejectedCommandError("the headers are not two results for one slot and executor")
-    if executor_index not in state.participants or executor_index in state.convictions:
+    if executor_index not in state.participants or not is_punishable(state, executor_index, slot):
         raise RejectedCommandError(f"participant {executor_index} is convicted or not enrolled")
-    if is_slot_pardoned(state, executor_index, proof.first.body.slot):
+    if is_slot_pardoned(state, executor_index, slot):
         raise RejectedCommandError(f"participant {executor_index} is pardoned for this slot")
 
 
 def record_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
     check_equivocation(state, proof)
     header = proof.first.body
+    if header.executor_index in state.convictions:
+        exhaust_pending_probation(state, header.executor_index, header.slot)
+        return
     apply_convictions(
         state,
         [

@@ -91,7 +91,7 @@ def build_equivocation_command(
     host = state.participants.get(header.slot.host_index)
     if not uses_suspicions(state) or (host and not host.is_host):
         return RecordEquivocation(proof)
-    if _is_suspected_or_varying(state, proof):
+    if header.executor_index in state.convictions or _is_suspected_or_varying(state, proof):
         return None
     is_real = is_final or _is_assigned_slot(state, header)
     is_real |= _is_missed_slot(state, proof.first, final_base_digest)
@@ -110,8 +110,15 @@ def exceeds_suspicion_limit(
     return isinstance(command, SuspectEquivocation) and count >= MAX_SUSPICIONS_PER_EXECUTOR
 
 
-def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
+def _check_untried_pair(state: LedgerState, proof: EquivocationProof) -> None:
+    """Its result may vary, so it exhausts no pending probation."""
     check_equivocation(state, proof)
+    if (index := proof.first.body.executor_index) in state.convictions:
+        raise RejectedCommandError(f"participant {index} is convicted")
+
+
+def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
+    _check_untried_pair(state, proof)
     if not state.rules.allows_suspicions:
         raise RejectedCommandError("a suspicion needs revision 1")
     if _is_suspected_or_varying(state, proof):
@@ -146,5 +153,6 @@ def record_untried_equivocation(state: LedgerState, proof: EquivocationProof) ->
     """The result may vary, so the key is treated as after a false header."""
     if not state.rules.grants_probation:
         raise RejectedCommandError("an untried equivocation needs revision 2")
+    _check_untried_pair(state, proof)
     record_equivocation(state, proof)
     grant_probation(state, proof.first.body.executor_index)

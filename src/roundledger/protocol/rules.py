@@ -72,6 +72,8 @@ class Rules:
     keeps_windows: bool = False
     # A final audit needs two passes, and the first one's signer is liable.
     repeats_final_audits: bool = False
+    # A false challenge or an equivocation bans a key whose probation is pending.
+    exhausts_pending_probations: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -114,6 +116,7 @@ REVISION_2 = replace(
 )
 REVISION_3 = replace(
     REVISION_2,
+    exhausts_pending_probations=True,
     repeats_final_audits=True,
     keeps_windows=True,
 )

@@ -7,7 +7,7 @@ from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass
-from roundledger.protocol.contributions import Header, hash_header
+from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.final_audits import FinalAuditBatch, RequestFinalAudits
 from roundledger.protocol.orders import Pardon
@@ -33,9 +33,11 @@ class ProbationRules:
             self._end_probation(index, log_index)
         match command:
             case entries.RecordVerdict(verdict):
-                self.offer_probation(verdict.header.body.executor_index, offenders, log_index)
+                header = verdict.header.body
+                self.offer_probation(header.executor_index, header.slot, offenders, log_index)
             case entries.RecordUntriedEquivocation(proof):
-                self.offer_probation(proof.first.body.executor_index, offenders, log_index)
+                header = proof.first.body
+                self.offer_probation(header.executor_index, header.slot, offenders, log_index)
             case StartProbation(target):
                 self._start_probation(target.participant_index, log_index)
             case entries.ApplyOrder(order) if isinstance(action := order.body.action, Pardon):
@@ -73,11 +75,11 @@ class ProbationRules:
             else:
                 timeline.final_passers[digest] = passers | {index}
 
-    def offer_probation(self, index: int, offenders: Set[int], log_index: int) -> None:
+    def offer_probation(self, index: int, slot: Slot, offenders: Set[int], log_index: int) -> None:
         is_revised = self._timeline.revision_2_index < log_index
         if is_revised and index in offenders and index not in self.offered_indexes:
             self.offered_indexes.add(index)
-            self._timeline.offered_probations.add(index)
+            self._timeline.offered_probations[index] = slot
 
     def _start_probation(self, index: int, log_index: int) -> None:
         timeline = self._timeline
@@ -92,7 +94,7 @@ class ProbationRules:
 
     def _end_conviction(self, index: int, log_index: int) -> None:
         timeline = self._timeline
-        timeline.offered_probations.discard(index)
+        timeline.offered_probations.pop(index, None)
         if timeline.is_convicted(index, log_index):
             timeline.conviction_indexes[index].append(log_index)
             timeline.probations[index].append((log_index, PROBATION_CONTRIBUTION_COUNT))

@@ -45,6 +45,7 @@ class RelatedRunRules:
     def judge_convictions(self, decision: Decision, log_index: int) -> set[int]:
         """Return whom the pending verdicts convict now, and report any other decision."""
         timeline, probations, required, banned = self._timeline, self._probations, set(), set()
+        slots = {}
         for holder in [] if timeline.states[-1].terms.is_retired else list(self._pending):
             index = holder if isinstance(holder, int) else timeline.invite_indexes.get(holder, -1)
             for verdict in self._pending.pop(holder) if index in timeline.members else ():
@@ -61,12 +62,13 @@ class RelatedRunRules:
                     continue
                 if not timeline.is_convicted(index, log_index):
                     required.add(index)
+                    slots[index] = verdict.conviction.slot
                 if verdict.has_false_pass and not verdict.is_on_probation:
                     earlier = timeline.conviction_indexes.get(index, [])[::2]
                     value = log_index, log_index if index in required else max(earlier)
                     timeline.disproved_passes.setdefault((index, verdict.conviction.slot), value)
         for index in required - banned:
-            probations.offer_probation(index, required, log_index)
+            probations.offer_probation(index, slots[index], required, log_index)
         for index in sorted(required - decision.offenders):
             message = f"a related run's verdict did not convict participant {index} at {log_index=}"
             self._log.add_violation(Check.OFFENDER_CONVICTED, message)

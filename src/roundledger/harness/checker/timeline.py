@@ -93,8 +93,8 @@ class Timeline:
         self.probations: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
         # By participant index: the log indexes at which its probation started and ended.
         self.probation_indexes: dict[int, list[int]] = {}
-        # The keys that are convicted for their first false header.
-        self.offered_probations: set[int] = set()
+        # By key that is convicted for its first false header: the slot of that conviction.
+        self.offered_probations: dict[int, Slot] = {}
         # The log index at which each final header was first named for another audit.
         self.final_audit_indexes: dict[Header, int] = {}
         # By header digest: the keys that have passed a final audit which still needs another pass.
@@ -213,7 +213,12 @@ class Timeline:
         return sum(self.is_on_probation(index, log_index) for index in self.probation_indexes)
 
     def list_due_probations(self) -> list[int]:
-        return sorted(self.offered_probations - {index for index, _ in self.disproved_passes})
+        return sorted(self.offered_probations.keys() - {i for i, _ in self.disproved_passes})
+
+    def withdraw_probation(self, index: int, slot: Slot, log_index: int) -> None:
+        """Call for a false challenge or an equivocation. That of the conviction counts once."""
+        if log_index > self.revision_3_index and self.offered_probations.get(index, slot) != slot:
+            del self.offered_probations[index]
 
     def count_probation(self, participant_index: int, log_index: int) -> int:
         changes = self.probations.get(participant_index, [])

@@ -45,6 +45,8 @@ class VerdictRules:
             case entries.RecordEquivocation(proof) if proof.is_conflicting:
                 header = proof.first.body
                 required.add(header.executor_index)
+                if not isinstance(command, entries.RecordUntriedEquivocation):
+                    self._withdraw_probations(required, header, log_index)
             case entries.RecordVerdict(verdict) if not decision.is_rejected:
                 header = verdict.header.body
                 required, disproved = self._apply_verdict(verdict, decision.offenders, log_index)
@@ -84,6 +86,11 @@ class VerdictRules:
             return False
         is_old_round = timeline.find_attempt(slot.round_number, pardon_index) is not None
         return is_old_round or (index, slot) in timeline.convicted_slots
+
+    def _withdraw_probations(self, indexes: set[int], header: Header, log_index: int) -> None:
+        for index in indexes:
+            if not self._is_pardoned(index, header, False, log_index):
+                self._timeline.withdraw_probation(index, header.slot, log_index)
 
     def _report_convictions(
         self, required: set[int], disproved: set[int], decision: Decision, log_index: int
@@ -128,6 +135,12 @@ class VerdictRules:
         required: set[int] = set(signers)
         if is_proved_false(verdict) or self._truth.is_fake(header):
             required.add(header.executor_index)
+        false_challengers = (
+            i.challenger_index for i in challenges if result not in (None, i.result)
+        )
+        self._withdraw_probations(
+            signers.union(false_challengers) - {header.executor_index}, header, log_index
+        )
         if result is None:
             self._audits.unchecked_winners[header] = {item.challenger_index for item in challenges}
             return required, set()

@@ -178,6 +178,19 @@ def is_slot_pardoned(state: LedgerState, index: ParticipantIndex, slot: Slot) ->
     return is_old or _was_convicted_for(state, index, slot)
 
 
+def is_punishable(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
+    """Return whether an offence in `slot` would convict the key or exhaust its pending probation.
+
+    A second proof about the slot of its conviction may show the same fault of its hardware.
+    """
+    conviction = state.convictions.get(index)
+    return conviction is None or (
+        state.rules.exhausts_pending_probations
+        and state.audits.get_probation_status(index) is ProbationStatus.PENDING
+        and conviction.slot != slot
+    )
+
+
 def can_convict_equivocator(state: LedgerState, header: Header) -> bool:
-    index = header.executor_index
-    return index not in state.convictions and not is_slot_pardoned(state, index, header.slot)
+    index, slot = header.executor_index, header.slot
+    return is_punishable(state, index, slot) and not is_slot_pardoned(state, index, slot)

@@ -6,10 +6,11 @@ See journal/probation.md.
 from collections.abc import Iterator
 
 from roundledger.protocol import orders
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.probation import InheritedProbation, InheritProbation, ProbationStatus
-from tests.oracle.frozen.audits.pardons import end_conviction, has_unsettled_work
+from tests.oracle.frozen.audits.pardons import end_conviction, has_unsettled_work, is_punishable
 from tests.oracle.frozen.audits.state import Probation
 from tests.oracle.frozen.state import LedgerState, RejectedCommandError
 
@@ -29,6 +30,12 @@ def exhaust_violated_probations(state: LedgerState) -> None:
     for index, probation in state.audits.probations.items():
         if probation.status is ProbationStatus.ACTIVE and index in state.convictions:
             probation.status = ProbationStatus.EXHAUSTED
+
+
+def exhaust_pending_probation(state: LedgerState, index: ParticipantIndex, slot: Slot) -> None:
+    """Call for a false challenge or an equivocation, which would ban a key without a conviction."""
+    if index in state.convictions and is_punishable(state, index, slot):
+        state.audits.probations[index].status = ProbationStatus.EXHAUSTED
 
 
 def _can_start_probation(state: LedgerState, index: ParticipantIndex, time_ms: int) -> bool:

@@ -12,17 +12,17 @@ from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
-from roundledger.ledger.audits.pardons import can_convict_equivocator
+from roundledger.ledger.audits.pardons import can_convict_equivocator, is_punishable
 from roundledger.ledger.suspicions import (
     build_equivocation_command,
     exceeds_suspicion_limit,
     uses_suspicions,
 )
-from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Accept, RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.groups import AdvanceMove
@@ -42,6 +42,13 @@ MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
 # During an outage of the peers, the unsettled headers' signatures are verified at most this often.
 VERIFICATION_INTERVAL_MS = 5_000
+
+# Only headers whose signatures name the same amendments and level can conflict.
+_Key = tuple[Slot, Digest | None]
+
+
+def _get_key(signed: SignedHeader) -> _Key:
+    return signed.body.slot, signed.exclusions_digest
 
 
 def _list_host_headers(content: RoundContent, slot: Slot) -> list[SignedHeader]:
@@ -63,9 +70,9 @@ class EquivocationDetector:
         self._abandoned = AbandonedHeaders(ledger)
         self._changes = ChangeSignal()
         # By executor index, oldest first.
-        self._headers: dict[int, dict[Slot, SignedHeader]] = {}
+        self._headers: dict[int, dict[_Key, SignedHeader]] = {}
         # Those that have yet to be compared with the up-to-date ledger and forwarded.
-        self._unsettled: dict[Header, SignedHeader] = {}
+        self._unsettled: dict[SignedHeader, None] = {}
         # By executor index and slot, because a pardon exempts only some of an executor's slots.
         self._proofs: dict[tuple[int, Slot], EquivocationProof] = {}
         self._proof_retries: RetrySchedule[tuple[int, Slot]] = RetrySchedule(settings)
@@ -96,10 +103,10 @@ class EquivocationDetector:
                 continue
             kept = self._headers.setdefault(executor_index, {})
             self._evict_settled_headers(kept)
-            kept[header.slot] = signed
+            kept[_get_key(signed)] = signed
             # This state may lack a pardon, so a convicted key's header awaits a read barrier.
             if not is_settled or executor_index in state.convictions:
-                self._unsettled[header] = signed
+                self._unsettled[signed] = None
             self._log.add_header(signed)
             self._compare_with_state(header)
             self._changes.notify()
@@ -146,9 +153,9 @@ class EquivocationDetector:
     def observe_reset(self) -> None:
         """Compare again the headers whose slots the skipped entries could have filled."""
         for kept in self._headers.values():
-            for slot, signed in kept.items():
-                if slot.round_number > self._final_round:
-                    self._unsettled[signed.body] = signed
+            for signed in kept.values():
+                if signed.body.slot.round_number > self._final_round:
+                    self._unsettled[signed] = None
         self._keep_abandoned_headers()
         self._follow_group()
         self._changes.notify()
@@ -158,7 +165,7 @@ class EquivocationDetector:
         if (names := self._group.member_names) != self._forwarded_names:
             self._forwarded_names = names
             for kept in self._headers.values():
-                self._unsettled |= {signed.body: signed for signed in kept.values()}
+                self._unsettled |= dict.fromkeys(kept.values())
             self._changes.notify()
 
     def _keep_abandoned_headers(self) -> None:
@@ -181,28 +188,22 @@ class EquivocationDetector:
             state, round_, slot.host_index, header.executor_index
         )
 
-    def _evict_settled_headers(self, kept: dict[Slot, SignedHeader]) -> bool:
+    def _evict_settled_headers(self, kept: dict[_Key, SignedHeader]) -> bool:
         """Evict an executor's oldest settled header if necessary. Return False if none is."""
         if len(kept) < MAX_HEADERS_PER_EXECUTOR:
             return True
-        counted = [signed.body for signed in kept.values() if not self._is_fillable(signed.body)]
+        counted = [signed for signed in kept.values() if not self._is_fillable(signed.body)]
         excess_count = max(0, len(counted) + 1 - MAX_HEADERS_PER_EXECUTOR)
-        evicted = [header for header in counted if header not in self._unsettled][:excess_count]
-        for header in evicted:
-            del kept[header.slot]
+        evicted = [signed for signed in counted if signed not in self._unsettled][:excess_count]
+        for signed in evicted:
+            del kept[_get_key(signed)]
         return len(evicted) == excess_count
 
     def _compare_header(self, signed: SignedHeader) -> bool:
         """Record a proof if a kept header conflicts. Return whether the slot has a kept header."""
         header = signed.body
         kept = self._headers.get(header.executor_index)
-        if not kept or (other := kept.get(header.slot)) is None:
-            return False
-        if other.exclusions_digest != signed.exclusions_digest:
-            # An exclusion was logged after one of them arrived. That one must hide no later pair.
-            if has_current_exclusions(self._ledger.state, other):
-                return True
-            del kept[header.slot]
+        if not kept or (other := kept.get(_get_key(signed))) is None:
             return False
         if other.body != header and (header.executor_index, header.slot) not in self._proofs:
             self._proofs[header.executor_index, header.slot] = EquivocationProof(other, signed)
@@ -222,11 +223,9 @@ class EquivocationDetector:
         return [
             KeptHeader(signed, False) for proof in proofs for signed in (proof.first, proof.second)
         ] + [
-            KeptHeader(
-                signed, slot.round_number <= final_round and signed.body not in self._unsettled
-            )
+            KeptHeader(signed, slot.round_number <= final_round and signed not in self._unsettled)
             for kept in self._headers.values()
-            for slot, signed in kept.items()
+            for (slot, _), signed in kept.items()
         ]
 
     async def _propose_proofs(self) -> None:
@@ -249,10 +248,10 @@ class EquivocationDetector:
                 raise UnavailableError(f"executor {executor_index} has too many open suspicions")
             await ledger.propose(command)
         del self._proofs[key]
-        if executor_index in ledger.state.convictions:
-            kept = self._headers.get(executor_index, {})
-            for slot in [slot for slot, item in kept.items() if item.body not in self._unsettled]:
-                del kept[slot]
+        kept = self._headers.get(executor_index, {})
+        for signed in [item for item in kept.values() if item not in self._unsettled]:
+            if not is_punishable(ledger.state, executor_index, signed.body.slot):
+                del kept[_get_key(signed)]
 
     async def _build_command(
         self, proof: EquivocationProof
@@ -283,9 +282,7 @@ class EquivocationDetector:
 
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
         """Search by value, because a wrong value also changes a header's keys."""
-        self._unsettled = {
-            item.body: item for item in self._unsettled.values() if item not in damaged
-        }
+        self._unsettled = {item: None for item in self._unsettled if item not in damaged}
         self._headers = {
             index: {slot: item for slot, item in kept.items() if item not in damaged}
             for index, kept in self._headers.items()
@@ -293,9 +290,7 @@ class EquivocationDetector:
 
     async def _settle_headers(self) -> None:
         # In this order, each final round is fetched once.
-        while headers := sorted(
-            self._unsettled.values(), key=lambda signed: signed.body.slot.round_number
-        ):
+        while headers := sorted(self._unsettled, key=lambda signed: signed.body.slot.round_number):
             await self._ledger.synchronize()
             failed: list[SignedHeader] = []
             for start in range(0, len(headers), MAX_FORWARDED_HEADERS):
@@ -322,21 +317,21 @@ class EquivocationDetector:
                 elif await self._compare_with_ledger(signed):
                     forwarded.append(signed)
                 else:
-                    self._unsettled.pop(signed.body, None)
+                    self._unsettled.pop(signed, None)
             except RECOVERABLE_ERRORS:
                 failed_round = signed.body.slot.round_number
                 failed.append(signed)
         if forwarded and not await self._forward_headers(forwarded):
             return failed + forwarded
         for signed in forwarded:
-            self._unsettled.pop(signed.body, None)
+            self._unsettled.pop(signed, None)
         return failed
 
     async def _compare_with_ledger(self, signed: SignedHeader) -> bool:
-        """Return whether the header remains evidence: it is not final, nor its key convicted."""
+        """Return whether the header remains evidence: it is not final, nor its key banned."""
         header, slot = signed.body, signed.body.slot
-        if header.executor_index in self._ledger.state.convictions:
-            self._headers.get(header.executor_index, {}).pop(slot, None)
+        if not is_punishable(self._ledger.state, header.executor_index, slot):
+            self._headers.get(header.executor_index, {}).pop(_get_key(signed), None)
             return False
         self._compare_with_state(header)
         for item in await self._fetch_abandoned_headers(header):
@@ -347,7 +342,7 @@ class EquivocationDetector:
             for item in held:
                 self._compare_header(item)
             if any(item.body == header for item in held):
-                self._headers.get(header.executor_index, {}).pop(slot, None)
+                self._headers.get(header.executor_index, {}).pop(_get_key(signed), None)
                 return False
         return True
 
