@@ -4,12 +4,18 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.trials import list_trials, needs_trial
+from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import LedgerState
 from roundledger.planning.trials import must_await_trial
 from roundledger.protocol import entries
+from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.orders import EndRun
 from roundledger.protocol.probation import ProbationStatus, RequestTrial, Trial
+from roundledger.server.referee.cases import Case, list_cases
 from tests.audits.test_presumptions import list_violations
 from tests.audits.test_probation import FAULTY, create_script, get_status, start_probation
+from tests.ledger.script import compute_result
+from tests.oracle.test_transition import compare_transitions
 
 OTHERS = (1, 2, 3)
 
@@ -20,8 +26,8 @@ def request_trial(script, variant="honest"):
     return header
 
 
-def create_returned_script():
-    script = create_script()
+def create_returned_script(revision=3):
+    script = create_script(revision)
     start_probation(script)
     script.open_round()
     script.accept_hosts(OTHERS)
@@ -80,14 +86,17 @@ def test_returned_key_needs_its_trial_as_a_substitute_too():
     assert 1 in round_.host_indexes and must_await_trial(script.state, header.body, script.time_ms)
 
 
-def test_key_has_one_trial_at_a_time_until_its_round_is_final():
-    script = create_returned_script()
+@pytest.mark.parametrize(("revision", "round_count"), [(2, 0), (3, 256)])
+def test_key_has_one_trial_at_a_time_until_it_expires(revision, round_count):
+    script = create_returned_script(revision)
     script.expect_rejection(RequestTrial(Trial(header=script.build_header(1))), "needs no trial")
     request_trial(script)
     script.close_round()
     script.open_round()
     script.expect_rejection(RequestTrial(Trial(header=script.build_header(FAULTY))), "no trial")
     script.settle_rounds()
+    script.time_ms += round_count * script.state.policy.round_ms
+    script.apply(entries.Tick())
     assert needs_trial(script.state, FAULTY) and not list_trials(script.state)
     assert [request_trial(script)] == list_trials(script.state)
 
@@ -98,3 +107,41 @@ def test_round_that_needs_the_key_waits_for_its_trial_only_until_the_deadline(mo
     header, deadline_ms = script.build_header(FAULTY).body, script.state.open_round.deadline_ms
     assert must_await_trial(script.state, header, deadline_ms - 1)
     assert not must_await_trial(script.state, header, deadline_ms)
+
+
+@pytest.mark.parametrize("variant", ["honest", "fake"])
+def test_trial_outlives_its_round(variant):
+    script = create_returned_script()
+    header, base = request_trial(script, variant), script.state.open_round.base
+    script.close_round()
+    script.settle_rounds()
+    assert list_cases(script.state) == [Case(header, base.stripe_weights)]
+    script.reexecute_header(header)
+    assert not (needs_trial(script.state, FAULTY) or script.state.advisories)
+    assert (FAULTY in script.state.convictions) == (variant == "fake")
+    assert "participant 0" not in list_violations(script, variant == "fake" and header.body)
+    compare_transitions(script.keyed_run.run.signed_manifest, script.encoded_entries)
+
+
+def test_late_verdict_on_an_accepted_trial_cannot_omit_the_advisory():
+    script = create_returned_script()
+    header, parent = request_trial(script, "fake"), script.state.final_commit
+    script.apply(entries.Accept((header,)))
+    script.close_round()
+    script.settle_rounds()
+    verdict = Verdict(header, (), compute_result(header.body.slot))
+    script.expect_rejection(entries.RecordVerdict(verdict), "needs a dispute or a final_slot")
+    contribution = script.final_rounds[-1].contributions[FAULTY]
+    script.apply(
+        entries.RecordVerdict(verdict, build_final_slot(script.state, parent, contribution))
+    )
+    assert script.state.advisories and not list_trials(script.state)
+
+
+def test_complete_run_has_no_trial():
+    script = create_returned_script()
+    request_trial(script)
+    script.close_round()
+    script.apply_order(EndRun())
+    script.settle_rounds()
+    assert not list_cases(script.state)

@@ -113,12 +113,11 @@ def build_finalization(
 
 def build_credit_notice(state: LedgerState, participant_index: ParticipantIndex) -> CreditNotice:
     public_key = get_public_key(state, participant_index)
-    fake_count = sum(item.slot.host_index == participant_index for item in state.advisories)
     return CreditNotice(
         participant_index,
         public_key,
         state.final_round,
-        state.participants[participant_index].credited_round_count - fake_count,
+        state.participants[participant_index].credited_round_count,
         participant_index in state.convictions,
         list_key_replacements(state),
     )

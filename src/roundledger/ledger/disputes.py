@@ -20,7 +20,7 @@ from roundledger.ledger.audits.pardons import (
 from roundledger.ledger.audits.presumed_passes import discard_presumed_passes, list_presumed_passers
 from roundledger.ledger.audits.probation import exhaust_pending_probation, grant_probation
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
-from roundledger.ledger.audits.trials import complete_trial, has_trial
+from roundledger.ledger.audits.trials import complete_trial, find_final_trial, has_trial
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
     ChallengeLimitError,
@@ -32,7 +32,7 @@ from roundledger.ledger.state import (
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.amendments import get_work_factor, hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
@@ -285,7 +285,8 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
     is_presumed = bool(list_presumed_passers(state, header))
-    is_identified = disputes or command.final_slot or is_presumed
+    is_tried = (trial := find_final_trial(state, header)) and not trial.is_accepted
+    is_identified = disputes or command.final_slot or is_presumed or is_tried
     if header.slot.round_number <= state.final_round and not is_identified:
         raise RejectedCommandError("a verdict on a final round needs a dispute or a final_slot")
     if verdict.reexecution is None and needs_reexecution(state, header, verdict.fraud_proofs):
@@ -307,11 +308,19 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("the header is already settled")
 
 
-def _withdraw_credit(state: LedgerState, fake: SignedHeader) -> None:
-    training = select_header_training(state, fake)
-    step_count = get_local_steps(state.manifest.recipe, training, fake.body.slot.round_number)
-    facts = state.participants[fake.body.executor_index].audits
-    facts.executed_step_count -= step_count * get_work_factor(training)
+def _withdraw_credit(state: LedgerState, command: RecordVerdict) -> None:
+    """Every report of credit reads these counts. No rule does, so they need no revision."""
+    fake = command.verdict.header.body
+    training = select_header_training(state, command.verdict.header)
+    step_count = get_local_steps(state.manifest.recipe, training, fake.slot.round_number)
+    step_count *= get_work_factor(training)
+    facts = state.participants[fake.executor_index].audits
+    facts.executed_step_count -= step_count
+    facts.credited_round_count -= fake.executor_index == fake.slot.host_index
+    for index in set((command.final_slot or state.list_disputes(fake)[-1]).auditor_indexes):
+        facts = state.participants[index].audits
+        # A `FinalSlot` does not tell which of its passes counted.
+        facts.audited_step_count = max(0, facts.audited_step_count - step_count)
 
 
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
@@ -327,7 +336,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
-        _withdraw_credit(state, verdict.header)
+        _withdraw_credit(state, command)
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = list_header_records(state, header), _is_header_false(verdict)

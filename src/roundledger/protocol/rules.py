@@ -74,6 +74,8 @@ class Rules:
     repeats_final_audits: bool = False
     # A false challenge or an equivocation bans a key whose probation is pending.
     exhausts_pending_probations: bool = False
+    # A trial continues after its round is final.
+    keeps_trials: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -116,6 +118,7 @@ REVISION_2 = replace(
 )
 REVISION_3 = replace(
     REVISION_2,
+    keeps_trials=True,
     exhausts_pending_probations=True,
     repeats_final_audits=True,
     keeps_windows=True,

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from roundledger.protocol.amendments import get_work_factor, hash_training
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
@@ -32,7 +32,7 @@ from tests.oracle.frozen.audits.presumed_passes import (
 )
 from tests.oracle.frozen.audits.probation import exhaust_pending_probation, grant_probation
 from tests.oracle.frozen.audits.rechecks import complete_recheck, has_recheck
-from tests.oracle.frozen.audits.trials import complete_trial, has_trial
+from tests.oracle.frozen.audits.trials import complete_trial, find_final_trial, has_trial
 from tests.oracle.frozen.levels import check_header_level
 from tests.oracle.frozen.rollback import apply_convictions
 from tests.oracle.frozen.state import (
@@ -288,7 +288,8 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
     is_presumed = bool(list_presumed_passers(state, header))
-    is_identified = disputes or command.final_slot or is_presumed
+    is_tried = (trial := find_final_trial(state, header)) and not trial.is_accepted
+    is_identified = disputes or command.final_slot or is_presumed or is_tried
     if header.slot.round_number <= state.final_round and not is_identified:
         raise RejectedCommandError("a verdict on a final round needs a dispute or a final_slot")
     if verdict.reexecution is None and needs_reexecution(state, header, verdict.fraud_proofs):
@@ -310,11 +311,19 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("the header is already settled")
 
 
-def _withdraw_credit(state: LedgerState, fake: SignedHeader) -> None:
-    training = state.amendments.select_header(fake).training
-    step_count = get_local_steps(state.manifest.recipe, training, fake.body.slot.round_number)
-    facts = state.participants[fake.body.executor_index].audits
-    facts.executed_step_count -= step_count * get_work_factor(training)
+def _withdraw_credit(state: LedgerState, command: RecordVerdict) -> None:
+    fake = command.verdict.header.body
+    training = state.amendments.select_header(command.verdict.header).training
+    step_count = get_local_steps(state.manifest.recipe, training, fake.slot.round_number)
+    step_count *= get_work_factor(training)
+    executor = state.participants[fake.executor_index]
+    executor.audits.executed_step_count -= step_count
+    if fake.executor_index == fake.slot.host_index:
+        executor.credited_round_count -= 1
+    passers = command.final_slot.auditor_indexes if command.final_slot else None
+    for index in set(state.list_disputes(fake)[-1].auditor_indexes if passers is None else passers):
+        facts = state.participants[index].audits
+        facts.audited_step_count -= min(step_count, facts.audited_step_count)
 
 
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
@@ -330,7 +339,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
-        _withdraw_credit(state, verdict.header)
+        _withdraw_credit(state, command)
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = _list_contributions(state, header), _is_header_false(verdict)

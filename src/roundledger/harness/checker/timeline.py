@@ -226,7 +226,11 @@ class Timeline:
         return changes[change_count - 1][1] if change_count else 0
 
     def count_credit(self, host_index: int, log_index: int) -> int:
-        return bisect_right(self.credit_indexes.get(host_index, ()), log_index)
+        fake_count = sum(
+            item.executor_index == item.slot.host_index == host_index
+            for item in self.list_advisories(log_index)
+        )
+        return bisect_right(self.credit_indexes.get(host_index, ()), log_index) - fake_count
 
     def list_convicted(self, log_index: int) -> list[int]:
         return sorted(

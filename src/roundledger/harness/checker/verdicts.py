@@ -1,6 +1,7 @@
 """Challenges and verdicts, as docs/reference/disputes.md defines them: whom each entry convicts."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.inputs import Decision, GroundTruth
@@ -87,7 +88,7 @@ class VerdictRules:
         is_old_round = timeline.find_attempt(slot.round_number, pardon_index) is not None
         return is_old_round or (index, slot) in timeline.convicted_slots
 
-    def _withdraw_probations(self, indexes: set[int], header: Header, log_index: int) -> None:
+    def _withdraw_probations(self, indexes: Iterable[int], header: Header, log_index: int) -> None:
         for index in indexes:
             if not self._is_pardoned(index, header, False, log_index):
                 self._timeline.withdraw_probation(index, header.slot, log_index)

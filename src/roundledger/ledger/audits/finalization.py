@@ -9,6 +9,7 @@ from roundledger.ledger.audits.coverage import extend_coverages, select_reexecut
 from roundledger.ledger.audits.final_audits import record_final_work
 from roundledger.ledger.audits.lifecycle import discard_audits
 from roundledger.ledger.audits.presumed_passes import keep_presumed_passes
+from roundledger.ledger.audits.trials import keep_trials
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import Integers, RowSet, Status
 from roundledger.ledger.table.operations import set_memberships
@@ -65,6 +66,7 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
     items, participants = table.contributions.take(rows), table.participants
     record_final_work(state, number, items)
     keep_presumed_passes(state, round_)
+    keep_trials(state, round_)
     records = np.concatenate((round_.list_audited_rows(), table.convert_ids(round_.struck)))
     discard_audits(table.arrays, records)  # Only best-effort audits remain.
     extend_coverages(table.arrays, records, True)

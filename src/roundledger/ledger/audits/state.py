@@ -113,6 +113,15 @@ class PresumedPass(Struct, frozen=True):
     expiry_ms: int
 
 
+class FinalTrial(Struct, frozen=True):
+    """What a trial needs once its round is final."""
+
+    stripe_weights: tuple[Digest, ...]
+    expiry_ms: int
+    # The round accepted its header, so its verdict needs a `final_slot`, for an advisory.
+    is_accepted: bool
+
+
 class Probation(Struct):
     status: ProbationStatus
     # The ledger time from which a pending one can start.
@@ -122,6 +131,7 @@ class Probation(Struct):
     # From that entry until the referee has re-executed a `trial_header`. A true one stays.
     needs_trial: bool = False
     trial_header: SignedHeader | None = None
+    final_trial: FinalTrial | None = None
 
 
 class FinalRange(Struct):

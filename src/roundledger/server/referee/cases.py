@@ -8,7 +8,7 @@ from typing import NamedTuple
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.audits.pardons import list_replayable_records
 from roundledger.ledger.audits.presumed_passes import RETAINED_ROUND_COUNT, list_presumed_passes
-from roundledger.ledger.audits.trials import list_trials
+from roundledger.ledger.audits.trials import find_final_trial, list_trials
 from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
@@ -78,6 +78,10 @@ def list_cases(
     def build_case(header: SignedHeader) -> Case:
         return Case(header, state.get_stripe_weights(header.body))
 
+    def build_trial_case(header: SignedHeader) -> Case:
+        final_trial = find_final_trial(state, header.body)
+        return Case(header, final_trial.stripe_weights) if final_trial else build_case(header)
+
     struck = list_unchecked_work(state)
     influential = [item for item in struck if item.influenced_round]
     disputed: dict[_Urgency, list[Case]] = {urgency: [] for urgency in _Urgency}
@@ -117,7 +121,7 @@ def list_cases(
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
         islice(map(build_case, iterate_skipped_audits(state)), MAX_AUDIT_CASES),
         suspected,
-        share.order_cases(map(build_case, list_trials(state))),
+        share.order_cases(map(build_trial_case, list_trials(state))),
         share.order_cases(map(build_case, list_presumed_headers(state))),
         iterate_audits(is_final=True),
         islice(share.order_cases(presumed), MAX_AUDIT_CASES),

@@ -23,7 +23,7 @@ from tests.oracle.frozen.audits.presumed_passes import keep_presumed_passes
 from tests.oracle.frozen.audits.probation import exhaust_violated_probations, find_inherited_count
 from tests.oracle.frozen.audits.standing import find_standing_blocker
 from tests.oracle.frozen.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
-from tests.oracle.frozen.audits.trials import has_passed_trial
+from tests.oracle.frozen.audits.trials import has_passed_trial, keep_trials
 from tests.oracle.frozen.state import Contribution, LedgerState, Round
 
 
@@ -235,6 +235,7 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
     final_audits.record_final_work(state, round_)
     keep_presumed_passes(state, round_)
+    keep_trials(state, round_)
     for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)

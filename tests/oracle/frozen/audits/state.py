@@ -231,6 +231,15 @@ class PresumedPass(Struct, frozen=True):
     expiry_ms: int
 
 
+class FinalTrial(Struct, frozen=True):
+    """What a trial needs once its round is final."""
+
+    stripe_weights: tuple[Digest, ...]
+    expiry_ms: int
+    # The round accepted its header, so its verdict needs a `final_slot`, for an advisory.
+    is_accepted: bool
+
+
 class Probation(Struct):
     status: ProbationStatus
     # The ledger time from which a pending one can start.
@@ -240,6 +249,7 @@ class Probation(Struct):
     # From that entry until the referee has re-executed a `trial_header`.
     needs_trial: bool = False
     trial_header: SignedHeader | None = None
+    final_trial: FinalTrial | None = None
 
 
 class FinalRange(Struct):

@@ -250,7 +250,7 @@ class EquivocationDetector:
         del self._proofs[key]
         kept = self._headers.get(executor_index, {})
         for signed in [item for item in kept.values() if item not in self._unsettled]:
-            if not is_punishable(ledger.state, executor_index, signed.body.slot):
+            if not is_punishable(ledger.state, signed.body.executor_index, signed.body.slot):
                 del kept[_get_key(signed)]
 
     async def _build_command(
