@@ -1,9 +1,21 @@
 """A referee that needs longer than a round's way to finality still ends trials and reports."""
 
 from roundledger.harness.behaviors import CorruptOperation
+from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
+from roundledger.protocol.orders import Revoke
 from roundledger.protocol.probation import RequestTrial
 from roundledger.verify.replaying.replay import replay_export
+from tests.client.scenarios import ROUND_MS
+from tests.referee.scenarios import fetch_task
+from tests.referee.test_final_audits import (
+    FAKE_ROUND,
+    HOST,
+    PARTNER,
+    create_paced_cluster,
+    finalize_one_fake,
+)
 from tests.referee.test_incidents import HONEST_COUNT, Incident
+from tests.replica.test_due_rechecks import submit_order
 
 
 def test_key_on_probation_returns_after_one_slow_trial(tmp_path):
@@ -13,3 +25,23 @@ def test_key_on_probation_returns_after_one_slow_trial(tmp_path):
     assert HONEST_COUNT in [item.host_index for item in contributions]
     assert incident.counts[RequestTrial] == 1
     assert not replay_export(tmp_path).advisories
+
+
+def test_referee_that_is_never_idle_executes_a_report():
+    """Without an auditor, each round brings audits faster than the referee ends them."""
+    cluster = create_paced_cluster()
+
+    async def run_scenario():
+        await finalize_one_fake(cluster)
+        report = FakeReport((await fetch_task(cluster, FAKE_ROUND, HOST)).header.body)
+        cluster.nodes["referee-0"].engine.pace = lambda job: 2 * ROUND_MS / 1000
+        await submit_order(cluster, 1, Revoke((PARTNER,)))
+        await cluster.wait_for_state(lambda state: len(state.rounds) > 3)
+        transport = cluster.network.create_transport("watcher")
+        assert (await transport.call("referee-0", REPORT_FAKE, report, timeout_ms=500)).is_taken
+        return await cluster.wait_for_state(
+            lambda state: any(item.slot == report.header.slot for item in state.advisories),
+            40 * ROUND_MS,
+        )
+
+    assert cluster.loop.run(run_scenario()).advisories[0].slot.round_number == FAKE_ROUND

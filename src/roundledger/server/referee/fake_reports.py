@@ -1,7 +1,7 @@
 """Hints from outsiders. See journal/witnesses.md.
 
-Anybody can send one, so the referee executes them one at a time, only while it is idle, and logs
-nothing unless its own result differs too.
+Anybody can send one, so the referee executes them one at a time, once it is idle or the report is
+overdue, and logs nothing unless its own result differs too.
 """
 
 import asyncio
@@ -42,6 +42,8 @@ MAX_PENDING_COUNT = 64
 SUSPENSION_ROUND_COUNT = 100
 # And reports of its rank or a later one wait for this multiple of the time that the report took.
 PAUSE_FACTOR = 9
+# A report that has had its turn for this many round lengths ranks like a hint.
+OVERDUE_ROUND_COUNT = 8
 
 logger = logging.getLogger(__name__)
 
@@ -74,6 +76,8 @@ class FakeReports:
         self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
         self._is_idle = False
+        # The time from which the next or the current report is overdue.
+        self._overdue_ms = 0
         self._changes = ChangeNotifier()
 
     async def submit_report(self, request: FakeReport) -> FakeReportReply:
@@ -99,6 +103,9 @@ class FakeReports:
         self._is_idle = not ordered
         self._changes.notify()
         return [*ordered, self._current] if self._current else ordered
+
+    def find_overdue_case(self) -> Case | None:
+        return self._current if get_monotonic_ms() >= self._overdue_ms else None
 
     async def run(self) -> NoReturn:
         while True:
@@ -128,16 +135,18 @@ class FakeReports:
 
     async def _wait_for_report(self) -> tuple[_Rank, Header]:
         """Within a rank, non-final rounds go first, because a rollback can still undo them."""
+        await self._changes.wait_until(lambda: any(self._pending.values()), None)
+        arrival_ms = get_monotonic_ms()
         while True:
-            rank = next((rank for rank, pending in self._pending.items() if pending), None)
-            if rank is None or not self._is_idle:
-                await self._changes.wait_for_change()
-            elif (delay_ms := self._pause_end_ms[rank] - get_monotonic_ms()) > 0:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(delay_ms / 1000):
-                        await self._changes.wait_for_change()
-            else:
+            rank = next(rank for rank, pending in self._pending.items() if pending)
+            turn_ms = max(arrival_ms, self._pause_end_ms[rank])
+            self._overdue_ms = turn_ms + OVERDUE_ROUND_COUNT * self._follower.state.policy.round_ms
+            delay_ms = (turn_ms if self._is_idle else self._overdue_ms) - get_monotonic_ms()
+            if delay_ms <= 0:
                 break
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_ms / 1000):
+                    await self._changes.wait_for_change()
         final_round, headers = self._follower.state.final_round, self._pending[rank].values()
         return rank, min(headers, key=lambda item: item.slot.round_number <= final_round)
 

@@ -186,11 +186,15 @@ class Referee:
         while True:
             self._job_event.clear()
             suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
-            cases = [
+            hinted, share = self._hints.list_cases(), self._get_share()
+            cases = ranked = [
                 *self._suspect_cases,
-                *list_cases(self.state, suspected, self._hints.list_cases(), self._get_share()),
+                *list_cases(self.state, suspected, hinted, share),
             ]
-            self._evaluator.order_cases(self._reports.append_case(cases))
+            if overdue := self._reports.find_overdue_case():
+                hinted.append(overdue)
+                ranked = [*self._suspect_cases, *list_cases(self.state, suspected, hinted, share)]
+            self._evaluator.order_cases(self._reports.append_case(ranked))
             self.confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
