@@ -170,7 +170,7 @@ class Graph:
         return tuple(sorted(names))
 
     def exposes_data(self, operation: Operation) -> bool:
-        """Return whether its witness holds dataset chunks, or the output of their reader."""
+        """Return whether its witness holds dataset chunks, or a value computed from those alone."""
         return not self._data_names.isdisjoint((operation.name, *operation.inputs))
 
     def get_last_reads(self, operation: Operation) -> tuple[str, ...]:
@@ -226,6 +226,9 @@ class Graph:
     def _record_data_readers(self, operations: Sequence[Operation]) -> list[Operation]:
         readers = [item for item in operations if item.select_data != _select_no_data]
         self._data_names.update(item.name for item in readers)
+        for item in operations:  # What depends on nothing but data may be a copy of it.
+            if item.inputs and self._data_names.issuperset(item.inputs):
+                self._data_names.add(item.name)
         return readers
 
     def _record_last_reads(self, operations: Sequence[Operation], live_names: set[str]) -> None:
