@@ -8,7 +8,7 @@ import pytest
 
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery import history_directory
-from roundledger.owner.setup.creation import create_run
+from roundledger.owner.setup.creation import create_run, read_text_files
 from roundledger.owner.setup.settings import (
     ClusterSettings,
     RoundSettings,
@@ -37,6 +37,46 @@ from tests.support.restores import imitate_volume_snapshot
 ADDED_TEXT = random.Random(1).randbytes(8_000).hex()
 DOCUMENT = ADDED_TEXT[5000:5100]
 KEPT_TEXT = ADDED_TEXT[:4096] + ADDED_TEXT[8192:]
+
+
+def test_data_add_refuses_files_and_held_out_text_that_the_run_has(tmp_path):
+    texts = {name: random.Random(name).randbytes(20_000).hex() for name in ("a", "b", "c", "new")}
+    texts |= {
+        "merged": texts["new"] + texts["b"][-9_000:],
+        "quoting": texts["new"] + texts["a"][:2_000],
+    }
+    for name, text in texts.items():
+        (tmp_path / name).write_text(text)
+    settings = RunSettings(
+        training=TrainingSettings(text_file=("../a", "../b"), program_settings=SMALL_DECODER),
+        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+    )
+    (path := tmp_path / "run").mkdir()
+    create_run(path, settings)
+
+    def add_files(*names):
+        options = (item for name in names for item in ("--data", tmp_path / name))
+        return run_command("data", "add", path, *options, "--weight", 0.1, "--yes")
+
+    with start_cluster(path):
+        assert add_files("c").returncode == 0
+        for names, message in (
+            (["new", "a"], f"first dataset has {tmp_path / 'a'} already"),
+            (["b", "a"], f"held-out data has {tmp_path / 'b'} already"),
+            (["c", "new"], f"dataset 1 has {tmp_path / 'c'} already"),
+            (["merged"], "samples of the run's held-out data"),
+        ):
+            result = add_files(*names)
+            assert result.returncode == 1 and message in result.stderr
+        assert len(list_orders(path)) == len(list(path.glob("shards/added-*"))) == 1
+        assert add_files("quoting").returncode == 0
+
+
+def test_a_small_last_text_file_is_not_held_out(tmp_path):
+    (tmp_path / "general").write_text(TEXT)
+    (tmp_path / "domain").write_text(DOCUMENT)
+    text = read_text_files(tmp_path, ["general", "domain"])
+    assert text == f"{DOCUMENT}\n{TEXT}\n".encode()
 
 
 def has_text(path, text):

@@ -72,9 +72,10 @@ def add_data(
     owner, field_name = Owner(directory), text_field or _read_text_field(directory)
     addition, weight_ppm = DatasetAddition(owner, print_notes), round(weight * MAX_WEIGHT_PPM)
     prepare_signing(owner, None)
+    addition.select_files(data, field_name)
     confirm_action(f"Publish these files, and take {weight:.2%} of the samples", is_confirmed)
     dataset = query_cluster(
-        owner.directory, lambda session: addition.write_dataset(session, data, field_name)
+        owner.directory, lambda session: addition.write_dataset(session, field_name)
     )
     action = query_cluster(
         owner.directory, lambda session: addition.store_dataset(session, dataset, weight_ppm)

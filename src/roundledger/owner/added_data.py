@@ -2,9 +2,10 @@
 
 import asyncio
 import shutil
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
+from itertools import accumulate
 from pathlib import Path
 
 from roundledger.client.calls.reader import Reader
@@ -13,7 +14,8 @@ from roundledger.client.download.transfers import Downloader
 from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.owner.ordering.orders import present_credential
 from roundledger.owner.ordering.signing import Owner
-from roundledger.owner.setup.creation import read_text_files
+from roundledger.owner.repeated_data import RepeatCheck
+from roundledger.owner.setup.creation import read_text_parts
 from roundledger.owner.takedown.documents import iterate_document_fingerprints, read_signed_ranges
 from roundledger.owner.takedown.excluded_data import (
     ExcludedDataError,
@@ -52,6 +54,7 @@ from roundledger.storage.dataset_shards import (
 from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import read_file
 from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.registry import load_program
 
 MAX_PARALLEL_SHARDS = 4
@@ -114,40 +117,53 @@ class DatasetAddition:
         self._manifest = owner.run.manifest
         self._report_note = report_note
         self._decode_chunk: ChunkDecoder | None = None
+        # The files of the new dataset, and the offset at which each ends.
+        self._paths: list[Path] = []
+        self._file_stops: list[int] = []
         if not self._manifest.rules.allows_amendments:
             raise ConfigurationError("the data of a version 1 run is fixed; start a successor run")
         check_mixing(self._manifest.recipe, 2**30)
 
-    async def write_dataset(
-        self, session: Session, names: Sequence[str], text_field: str
-    ) -> ShardedDataset:
-        """Convert the files as `init` did, into the run directory's shards."""
+    def select_files(self, names: Sequence[str], text_field: str) -> None:
+        if self._manifest.recipe.shards:
+            from roundledger.owner.models.added_files import check_added_files
+
+            self._paths = check_added_files(names, text_field, self._report_note)
+        else:
+            self._paths = list(map(Path, names))
+
+    async def write_dataset(self, session: Session, text_field: str) -> ShardedDataset:
+        """Convert the selected files as `init` did, into the run directory's shards."""
         recipe, shards_path = self._manifest.recipe, self._owner.directory.shards_path
         await Reader(session).fetch_takedowns()  # A stopped run fails before the long part.
         if recipe.shards:
             local = ShardedDataset(shards_path, recipe.dataset, recipe.shards)
             served = ServedShards(local, Downloader(session, self._manifest))
-            parts = await asyncio.to_thread(self._tokenize_files, served, names, text_field)
+            parts: Iterable[bytes] = self._tokenize_files(served, text_field)
         else:
-            parts = [read_text_files(Path(), names)]
+            parts = read_text_parts(Path(), list(map(str, self._paths)))
+            self._file_stops = list(accumulate(map(len, parts)))
         with lock_directory(shards_path.with_suffix(".lock")):
             spec = await asyncio.to_thread(
                 write_added_dataset, shards_path, parts, recipe.dataset.chunk_bytes
             )
         if spec is None:
-            raise ConfigurationError(f"{', '.join(names)} holds no data")
+            raise ConfigurationError(f"{', '.join(map(str, self._paths)):.500} holds no data")
         return open_added_dataset(shards_path, spec)
 
     async def store_dataset(
         self, session: Session, dataset: ShardedDataset, weight_ppm: int
     ) -> AmendTraining | None:
         """Return the order to issue, or None if the run has the dataset with that weight."""
-        training = (await Reader(session).fetch_takedowns()).training
-        added = [item.change.dataset for item in training if item.change.dataset]
+        takedowns = await Reader(session).fetch_takedowns()
+        added = [item.change.dataset for item in takedowns.training if item.change.dataset]
         known = next((item for item in added if item.spec == dataset.spec), None)
         if known is None:
             try:
                 await self._check_dataset(session, dataset, len(added))
+                downloader = Downloader(session, self._manifest)
+                check = RepeatCheck(downloader, self._manifest.recipe, takedowns)
+                await check.check_dataset(dataset, self._paths, self._file_stops)
             except ConfigurationError:
                 shutil.rmtree(dataset.directory, ignore_errors=True)
                 raise
@@ -172,15 +188,16 @@ class DatasetAddition:
         addition = AddedDataset(index=len(added) + 1, spec=dataset.spec, weight_ppm=weight_ppm)
         return AmendTraining(TrainingChange(dataset=addition))
 
-    def _tokenize_files(
-        self, first_dataset: Dataset, names: Sequence[str], text_field: str
-    ) -> Iterable[bytes]:
-        from roundledger.owner.models.added_files import tokenize_added_files
+    def _tokenize_files(self, first_dataset: Dataset, text_field: str) -> Iterator[bytes]:
+        from roundledger.owner.models.added_files import load_run_tokenizer
         from roundledger.owner.models.token_text import TokenText
 
         recipe = self._manifest.recipe
         self._decode_chunk = TokenText(recipe, first_dataset).decode_added_chunk
-        return tokenize_added_files(recipe, first_dataset, names, text_field, self._report_note)
+        tokenizer = load_run_tokenizer(recipe, first_dataset, text_field)
+        token_bytes = Dimensions(**recipe.program.settings).token_bytes
+        yield from tokenizer.encode_files(self._paths, token_bytes)
+        self._file_stops = [token_bytes * stop for stop in tokenizer.file_stops]
 
     async def _check_dataset(self, session: Session, dataset: Dataset, added_count: int) -> None:
         recipe = self._manifest.recipe

@@ -22,7 +22,7 @@ from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 from tests.support.commands import run_command, run_failing, run_json
 
-DOCUMENTS = [f"Document {index} says: héllo </s>\nand ends.\n" * 3 for index in range(30)]
+DOCUMENTS = [f"Document {index} says: héllo </b>\nand ends.\n" * 3 for index in range(30)]
 JSON_LINES = "".join(json.dumps({"id": 1, "text": text}) + "\n" for text in DOCUMENTS).encode()
 
 

@@ -1,6 +1,6 @@
 """Tokenizes the files of an added dataset with the run's own tokenizer."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from roundledger.owner.models.configuration import CONFIGURATION_NAME, parse_configuration
@@ -13,22 +13,12 @@ from roundledger.owner.models.data_files import (
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import Dataset
-from roundledger.training.llama.dimensions import Dimensions
 
 
-def tokenize_added_files(
-    recipe: Recipe,
-    first_dataset: Dataset,
-    names: Sequence[str],
-    text_field: str,
-    report_note: Callable[[str], None],
-) -> Iterator[bytes]:
-    """Check every file before the call returns. `first_dataset` holds the model's files."""
-    byte_ranges = {item.name: item.byte_range for item in recipe.files}
-    configuration, _ = parse_configuration(
-        CONFIGURATION_NAME, first_dataset.read_range(byte_ranges[CONFIGURATION_NAME])
-    )
-    definition = first_dataset.read_range(byte_ranges[TOKENIZER_NAME])
+def check_added_files(
+    names: Sequence[str], text_field: str, report_note: Callable[[str], None]
+) -> list[Path]:
+    """Read and list every file that `names` match."""
     data = list_data_files(Path(), names)
     summaries = [check_file(path, text_field) for path in data.paths]
     for line in (
@@ -36,7 +26,14 @@ def tokenize_added_files(
         *describe_skipped_files(data.skipped_paths),
     ):
         report_note(line)
-    token_bytes = Dimensions(**recipe.program.settings).token_bytes
-    return FileTokenizer(definition, configuration, text_field).encode_files(
-        data.paths, token_bytes
+    return data.paths
+
+
+def load_run_tokenizer(recipe: Recipe, first_dataset: Dataset, text_field: str) -> FileTokenizer:
+    """`first_dataset` holds the model's files."""
+    byte_ranges = {item.name: item.byte_range for item in recipe.files}
+    configuration, _ = parse_configuration(
+        CONFIGURATION_NAME, first_dataset.read_range(byte_ranges[CONFIGURATION_NAME])
     )
+    definition = first_dataset.read_range(byte_ranges[TOKENIZER_NAME])
+    return FileTokenizer(definition, configuration, text_field)

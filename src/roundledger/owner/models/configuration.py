@@ -1,5 +1,6 @@
 """Translates Transformers' `config.json` into the settings of the `llama` program."""
 
+import re
 from collections.abc import Mapping
 from typing import Any, Literal
 
@@ -7,9 +8,16 @@ import msgspec
 
 from roundledger.protocol.encoding import Positive, Unsigned
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.training.llama.dimensions import BILLION, SETTINGS
+from roundledger.training.llama.dimensions import (
+    BILLION,
+    DEFAULT_END_TOKEN,
+    DEFAULT_START_TOKEN,
+    SETTINGS,
+)
 
 CONFIGURATION_NAME = "config.json"
+# Transformers loads a repository's code, or a kernel, that such a key names.
+_CODE_KEY = re.compile(r"auto_map|custom_pipelines|.*_implementation(_internal)?")
 
 
 class _Rope(msgspec.Struct):
@@ -49,8 +57,8 @@ class LlamaConfiguration(msgspec.Struct):
     rope_parameters: _Rope | None = None
     # The file of the weights, or their index, if it has another name than usual.
     transformers_weights: str | None = None
-    bos_token_id: Unsigned | None = 1
-    eos_token_id: Unsigned | list[Unsigned] | None = 2
+    bos_token_id: Unsigned | None = DEFAULT_START_TOKEN
+    eos_token_id: Unsigned | list[Unsigned] | None = DEFAULT_END_TOKEN
 
     def __post_init__(self) -> None:
         for name in ("attention_bias", "mlp_bias", "quantization_config"):
@@ -106,7 +114,7 @@ def parse_configuration(source: str, data: bytes) -> tuple[LlamaConfiguration, b
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ConfigurationError(f"{source} is not a supported Llama model: {error}") from error
     # Checkpoints hold no code, so they must not point to any. Their weights have the usual name.
-    document.pop("auto_map", None)
+    document = {name: value for name, value in document.items() if not _CODE_KEY.fullmatch(name)}
     document.pop("transformers_weights", None)
     document |= {"dtype": "float32", "torch_dtype": "float32"}
     return configuration, msgspec.json.format(msgspec.json.encode(document)) + b"\n"

@@ -107,7 +107,7 @@ def _get_text(row: object, text_field: str) -> str | None:
 
 def _read_parquet(path: Path, text_field: str) -> Iterator[Document]:
     with pyarrow.parquet.ParquetFile(
-        path, buffer_size=PARQUET_BUFFER_BYTES, pre_buffer=False
+        path, buffer_size=PARQUET_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
     ) as file:
         if text_field not in (names := file.schema_arrow.names):
             raise ValueError(f"it has no column text_field={text_field!r}, only {names}")

@@ -33,6 +33,7 @@ from roundledger.owner.models.sources import (
     read_stripe,
 )
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
+from roundledger.owner.setup.held_out import order_for_holding_out
 from roundledger.owner.setup.placement import choose_stripe_count
 from roundledger.owner.setup.settings import ClusterSettings, ModelSettings, TrainingSettings
 from roundledger.protocol.digests import hash_object
@@ -62,6 +63,7 @@ TOKENIZER_NAMES = (
     TOKENIZER_NAME,
     TOKENIZER_CONFIGURATION_NAME,
     "special_tokens_map.json",
+    "added_tokens.json",
     TEMPLATE_NAME,
 )
 NAMED_TEMPLATES_PATTERN = "additional_chat_templates/*.jinja"
@@ -109,7 +111,7 @@ class ModelPreparation:
             self._files[TOKENIZER_NAME], configuration, model.text_field
         )
         if model.tokenizer:
-            self._tokenizer.check_delimiters()
+            self.check_delimiters()
         self._training = _add_model_settings(
             training, configuration.build_settings(), cluster or ClusterSettings()
         )
@@ -122,6 +124,11 @@ class ModelPreparation:
         self._training_paths = [item for item in data.paths if item.resolve() not in held_out]
         if not self._training_paths:
             raise ConfigurationError("every file of model.data is in model.validation_data too")
+        if not self._validation_paths:
+            sizes = [item.stat().st_size for item in self._training_paths]
+            self._training_paths = order_for_holding_out(
+                self._training_paths, sizes, HELD_OUT_DIVISOR
+            )
         skipped_paths = dict.fromkeys(data.skipped_paths + validation.skipped_paths)
         self._skipped_paths = [item for item in skipped_paths if item.resolve() not in held_out]
 
@@ -140,6 +147,9 @@ class ModelPreparation:
     def plan_signed_test(self, predecessor: Manifest | None) -> SignedTest | None:
         return SignedTest(self.draft, predecessor) if self._signs_self_test else None
 
+    def check_delimiters(self) -> None:
+        self._tokenizer.check_delimiters()
+
     def check_data(self) -> list[str]:
         """Read every data file, and return the lines that tell the owner what the run uses."""
         lines: list[str] = []
@@ -151,6 +161,8 @@ class ModelPreparation:
                 lines += describe_files(
                     title, [check_file(item, self._text_field) for item in paths]
                 )
+        if not self._validation_paths:
+            lines.append(f"Held out for the loss: the end of {self._training_paths[-1]}")
         return [*lines, *describe_skipped_files(self._skipped_paths)]
 
     def write_dataset(self, directory: Path) -> RecipeV2:
@@ -167,7 +179,10 @@ class ModelPreparation:
 
         spec = write_shards(directory, iterate_parts(), self._shards)
         if not self._validation_paths:
-            held_out = min(training_tokens // HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS)
+            last_file_tokens = training_tokens - [0, *tokenizer.file_stops][-2]
+            held_out = min(
+                training_tokens // HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS, last_file_tokens // 2
+            )
             training_tokens -= min(
                 max(held_out, self._dimensions.context_length + 1), training_tokens
             )

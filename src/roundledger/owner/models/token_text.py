@@ -63,8 +63,14 @@ class TokenText:
         """An added dataset holds only tokens."""
         return self._decode_tokens(np.frombuffer(data, self._token_type))
 
-    def read_documents(self, path: Path, text_field: str) -> list[bytes]:
-        """Return each document of `path` as `decode_chunk` spells it, after the normalizer."""
+    def read_documents(
+        self, path: Path, text_field: str, *, spells_special_tokens: bool = False
+    ) -> list[bytes]:
+        """Return each document of `path` as `decode_chunk` spells it, after the normalizer.
+
+        A dataset of release 0.4.0 or earlier has the names of special tokens as ordinary text.
+        """
+        self._tokenizer.encode_special_tokens = spells_special_tokens
         results = []
         with report_read_errors(path):
             for document in read_documents(path, text_field):

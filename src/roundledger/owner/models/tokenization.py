@@ -24,6 +24,8 @@ class _Continuation(str):
 
 # A passage of text, or the special tokens that start or end a document.
 _Part = str | list[int]
+# The part that ends a file, which is recognized by its identity.
+_FILE_END: list[int] = []
 
 
 def load_tokenizer(definition: bytes) -> Tokenizer:
@@ -33,8 +35,6 @@ def load_tokenizer(definition: bytes) -> Tokenizer:
         raise ConfigurationError(f"{TOKENIZER_NAME} is invalid: {error}") from error
     tokenizer.no_truncation()
     tokenizer.no_padding()
-    # The name of a special token in a document is ordinary text.
-    tokenizer.encode_special_tokens = True
     return tokenizer
 
 
@@ -80,9 +80,11 @@ class FileTokenizer:
                 f"but the model has vocab_size={configuration.vocab_size}"
             )
         self.token_count = 0
+        # The value of `token_count` at the end of each file.
+        self.file_stops: list[int] = []
 
     def check_delimiters(self) -> None:
-        """The configuration numbers the tokens of the model's tokenizer, and not another's."""
+        """Transformers writes the ids 1 and 2 by default, whatever the tokenizer."""
         added = self._tokenizer.get_added_tokens_decoder()
         special = {index: item.content for index, item in added.items() if item.special}
         for token in (*self._start_tokens, *self._end_tokens):
@@ -106,13 +108,23 @@ class FileTokenizer:
         yield self._encode_batch(batch, token_bytes)
 
     def _read_parts(self, path: Path) -> Iterator[_Part]:
+        """A document that spells its start or end token, as a chat does, gets no second one."""
+        start_names, end_names = (
+            tuple(filter(None, map(self._tokenizer.id_to_token, tokens)))
+            for tokens in (self._start_tokens, self._end_tokens)
+        )
         with report_read_errors(path):
             for document in read_documents(path, self._text_field):
-                if first_passage := next(document, None):
-                    yield from chain(
-                        [self._start_tokens, first_passage], map(_Continuation, document)
-                    )
+                if not (passage := next(document, None)):
+                    continue
+                if not passage.startswith(start_names):
+                    yield self._start_tokens
+                yield passage
+                for passage in document:
+                    yield _Continuation(passage)
+                if not passage.rstrip().endswith(end_names):
                     yield self._end_tokens
+        yield _FILE_END
 
     def _encode_batch(self, batch: list[_Part], token_bytes: int) -> bytes:
         encodings = {
@@ -126,9 +138,13 @@ class FileTokenizer:
                 (_Continuation, self._continuation_tokenizer),
             )
         }
-        parts = (
-            next(encodings[type(part)]).ids if isinstance(part, str) else part for part in batch
-        )
-        tokens = np.fromiter(chain.from_iterable(parts), f"<u{token_bytes}")
-        self.token_count += len(tokens)
-        return tokens.tobytes()
+
+        def iterate_tokens() -> Iterator[list[int]]:
+            for part in batch:
+                if part is _FILE_END:
+                    self.file_stops.append(self.token_count)
+                tokens = next(encodings[type(part)]).ids if isinstance(part, str) else part
+                self.token_count += len(tokens)
+                yield tokens
+
+        return np.fromiter(chain.from_iterable(iterate_tokens()), f"<u{token_bytes}").tobytes()

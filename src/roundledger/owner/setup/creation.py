@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.models import prepare_model
 from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.setup.held_out import order_for_holding_out
 from roundledger.owner.setup.parent import ParentCheckpoint, ParentRun, load_parent_checkpoint
 from roundledger.owner.setup.placement import plan_placement
 from roundledger.owner.setup.settings import RunSettings
@@ -35,6 +36,7 @@ from roundledger.training.aggregation import (
     InitialStripeSource,
 )
 from roundledger.training.dataset import Dataset, WholeDataset, load_default_text
+from roundledger.training.decoder.program import HELD_OUT_DIVISOR
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
 
@@ -67,12 +69,23 @@ def read_text_files(
     directory: Path, names: str | Sequence[str], originals: list[bytes] | None = None
 ) -> bytes:
     """Return the concatenated files of `training.text_file`, each starting on a new line."""
-    text = bytearray()
+    parts = read_text_parts(directory, names, originals)
+    ordered = order_for_holding_out(parts, list(map(len, parts)), HELD_OUT_DIVISOR)
+    return bytes(reduce(_append_lines, ordered, bytearray()))
+
+
+def read_text_parts(
+    directory: Path, names: str | Sequence[str], originals: list[bytes] | None = None
+) -> list[bytes]:
+    """Return each file's text. All but the last end with a line break."""
+    parts, byte_count = list[bytes](), 0
     for name in [names] if isinstance(names, str) else names:
-        _append_lines(text, read_text(directory / name, originals))
-        if len(text) > MAX_TEXT_BYTES:
+        if parts and parts[-1] and not parts[-1].endswith(b"\n"):
+            parts[-1], byte_count = parts[-1] + b"\n", byte_count + 1
+        parts.append(read_text(directory / name, originals))
+        if (byte_count := byte_count + len(parts[-1])) > MAX_TEXT_BYTES:
             raise ConfigurationError(f"with {name}, the text exceeds {MAX_TEXT_BYTES} bytes")
-    return bytes(text)
+    return parts
 
 
 def _append_lines(text: bytearray, lines: bytes) -> bytearray:
@@ -147,6 +160,9 @@ def _write_run(
     signed_test = model.plan_signed_test(old_manifest) if model else None
     if model:
         plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
+        # A parent's weights have learnt its delimiters, and its configuration is certified.
+        if not parent_run:
+            model.check_delimiters()
         for line in model.check_data():
             report_note(line)
         # A concurrent command would replace the shards after their digests are computed.

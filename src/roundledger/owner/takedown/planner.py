@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import TypeVar
 
@@ -204,6 +205,11 @@ class TakedownPlanner:
             dataset = ServedShards(local, self._downloader)
             text = await asyncio.to_thread(TokenText, recipe, dataset)
             groups = [text.read_documents(path, text_field) for path in paths]
+            spelled = (
+                text.read_documents(i, text_field, spells_special_tokens=True) for i in paths
+            )
+            pairs = (pair for pair in zip(chain(*groups), chain(*spelled), strict=True) if pair[0])
+            variants += ((index, new) for index, (old, new) in enumerate(pairs) if new != old)
             decode_chunk, decode_added_chunk = text.decode_chunk, text.decode_added_chunk
         else:
             if lost := await self._find_lost_removals(removed):

@@ -16,6 +16,8 @@ HEAD_WIDTHS = (32, 64, 128)
 # A sum of this many products of int8 values cannot overflow int32.
 MAX_INNER_SIZE = 2**17 - BLOCK_SIZE
 MAX_STEP_TOKENS = 16384
+# What Transformers assumes if config.json names none.
+DEFAULT_START_TOKEN, DEFAULT_END_TOKEN = 1, 2
 BILLION = 10**9
 
 _TRAINING_SETTINGS = {

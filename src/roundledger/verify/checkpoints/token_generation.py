@@ -9,15 +9,15 @@ from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.training.llama.dimensions import Dimensions
+from roundledger.training.llama.dimensions import DEFAULT_END_TOKEN, DEFAULT_START_TOKEN, Dimensions
 from roundledger.training.llama.evaluation import TokenPredictor
 from roundledger.verify.checkpoints.checkpoint_directory import read_model_file
 from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
 
 
 class _Delimiters(msgspec.Struct):
-    bos_token_id: int | None = None
-    eos_token_id: int | list[int] | None = None
+    bos_token_id: int | None = DEFAULT_START_TOKEN
+    eos_token_id: int | list[int] | None = DEFAULT_END_TOKEN
 
 
 def generate_tokens(
@@ -38,7 +38,9 @@ def generate_tokens(
     end_tokens = [end] if isinstance(end, int) else end or []
     # Without a start token, a document follows the end of another.
     tokens = end_tokens[:1] if delimiters.bos_token_id is None else [delimiters.bos_token_id]
-    tokens += tokenizer.encode(prompt, add_special_tokens=False).ids
+    prompt_tokens = tokenizer.encode(prompt, add_special_tokens=False).ids
+    # A chat template spells the start token itself.
+    tokens = prompt_tokens if prompt_tokens[:1] == tokens else tokens + prompt_tokens
     if not tokens:
         raise ConfigurationError("this model has no start token, so it needs a --prompt")
     predictor = TokenPredictor(Dimensions(**recipe.program.settings), loaded.weights)

@@ -1,0 +1,157 @@
+"""A run trains on the tokens that Transformers gives the owner's documents, and on every file."""
+
+import json
+import shutil
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+from tokenizers import AddedToken, Tokenizer
+from transformers import PreTrainedTokenizerFast
+
+from roundledger.owner.models.configuration import parse_configuration
+from roundledger.owner.models.data_files import check_file
+from roundledger.owner.models.preparation import ModelPreparation
+from roundledger.owner.setup.settings import ModelSettings, TrainingSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.training.dataset import load_default_text
+from tests.integration.llama.test_creation import read_tokens
+from tests.integration.llama.test_model_fidelity import edit_json
+from tests.integration.llama.test_restore import train_last_round
+from tests.support.commands import (
+    edit_run_file,
+    list_reader_options,
+    run_command,
+    run_json,
+    start_cluster,
+)
+
+TEXT = load_default_text().decode()[:60_000]
+
+
+@pytest.fixture
+def path(tmp_path, model_path):
+    return shutil.copytree(model_path, tmp_path / "model")
+
+
+def write_documents(path, documents):
+    path.write_text("".join(json.dumps({"text": item}) + "\n" for item in documents))
+    return path
+
+
+def split_text(text, size=1_000):
+    return [text[start : start + size] for start in range(0, len(text), size)]
+
+
+def tokenize_files(path, *paths):
+    model = ModelSettings(str(path), tuple(map(str, paths)))
+    recipe = ModelPreparation(path, model, TrainingSettings("llama")).write_dataset(path / "shards")
+    return read_tokens(path / "shards", recipe)
+
+
+@pytest.mark.parametrize(
+    ("template", "expected_template"),
+    [
+        ("<s>user\n{}</s>\n<s>assistant\nYes.</s>\n", "{}"),
+        ("{}</s>Another story.", "<s>{}</s>"),
+        ("{}</s>", "<s>{}"),
+    ],
+)
+def test_special_tokens_are_those_of_transformers(path, template, expected_template):
+    documents = list(map(template.format, split_text(TEXT)))
+    tokens = tokenize_files(path, write_documents(path / "chats.jsonl", documents))
+    tokenizer = PreTrainedTokenizerFast.from_pretrained(path)
+    expected = tokenizer(list(map(expected_template.format, documents)), add_special_tokens=False)
+    assert np.concatenate(tokens).tolist() == np.concatenate(expected["input_ids"]).tolist()
+
+
+def test_a_document_is_found_in_a_dataset_that_spells_its_special_tokens(
+    path, tmp_path, monkeypatch
+):
+    tokenizer = Tokenizer.from_file(str(path / "tokenizer.json"))
+    tokenizer.add_special_tokens([AddedToken("</s>", special=True, rstrip=True)])
+    tokenizer.save(str(path / "tokenizer.json"))
+    document = "The patient Alice Example,</s>\nof 12 Harbour Street, objects."
+    data = write_documents(tmp_path / "data.jsonl", [document, *split_text(TEXT)])
+    run_json("init", run := tmp_path / "run", "--model", path, "--data", data, "--draft")
+    edit_run_file(run, replica_count=1)
+    with monkeypatch.context() as patcher:  # As release 0.4.0 tokenized.
+        tokenizer.encode_special_tokens = True
+        patcher.setattr("roundledger.owner.models.tokenization.load_tokenizer", lambda _: tokenizer)
+        run_json("init", run)
+    with start_cluster(run):
+        options = "--document", write_documents(tmp_path / "document.jsonl", [document])
+        assert len(run_json("data", "rounds", run, *options)["chunks"]) == 1
+
+
+@pytest.mark.parametrize("sizes", [(58_000, 2_000), (1_500,) * 40], ids=["small last", "equal"])
+def test_no_file_is_held_out_entirely(path, sizes):
+    stops = np.cumsum(sizes)
+    texts = [TEXT[stop - size : stop] for size, stop in zip(sizes, stops, strict=True)]
+    paths = [write_documents(path / f"{i}.jsonl", split_text(t)) for i, t in enumerate(texts)]
+    training, validation = tokenize_files(path, *paths)
+    decoded = Tokenizer.from_file(str(path / "tokenizer.json")).decode(training.tolist())
+    assert len(validation) and all(text[:400] in decoded for text in texts)
+
+
+def test_data_add_refuses_the_runs_own_files(path, tmp_path):
+    (data := tmp_path / "data").mkdir()
+    write_documents(data / "train.jsonl", split_text(TEXT[:40_000]))
+    validation = write_documents(data / "validation.jsonl", split_text(TEXT[40_000:45_000]))
+    options = "--model", path, "--data", data, "--validation-data", validation, "--draft"
+    run_json("init", run := tmp_path / "run", *options)
+    edit_run_file(run, replica_count=1)
+    run_json("init", run)
+    new_path = write_documents(data / "new.jsonl", split_text(TEXT[45_000:]))
+    with start_cluster(run):
+        command = "data", "add", run, "--weight", 0.25, "--yes", "--data"
+        assert f"held-out data has {validation} already" in run_command(*command, data).stderr
+        assert "first dataset has" in run_command(*command, data / "train.jsonl").stderr
+        assert run_json(*command, new_path)["orders"]
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_default_delimiters_that_are_ordinary_text_are_refused(path, tmp_path, has_weights):
+    edit_json(path / "config.json", bos_token_id=1, eos_token_id=2)
+    (tmp_path / "text.txt").write_text(TEXT)
+    source = path if has_weights else path / "config.json"
+    result = run_command(
+        "init", tmp_path / "run", "--model", source, "--data", tmp_path / "text.txt"
+    )
+    assert result.returncode == 1 and "token 2, which is ordinary text" in result.stderr
+
+
+def test_generate_takes_the_default_delimiters_like_init(path, tmp_path):
+    tokenizer = json.loads((path / "tokenizer.json").read_text())
+    name = next(name for name, index in tokenizer["model"]["vocab"].items() if index == 2)
+    tokenizer["added_tokens"].append(tokenizer["added_tokens"][0] | {"id": 2, "content": name})
+    (path / "tokenizer.json").write_text(json.dumps(tokenizer))
+    configuration = json.loads((path / "config.json").read_text())
+    del configuration["bos_token_id"], configuration["eos_token_id"]
+    (path / "config.json").write_text(json.dumps(configuration))
+    (tmp_path / "text.txt").write_text(TEXT)
+    options = "--model", path, "--data", tmp_path / "text.txt", "--draft"
+    run_json("init", run := tmp_path / "run", *options)
+    edit_run_file(run, replica_count=1, last_round=1, window_seconds=0.2, seal_when_complete="true")
+    run_json("init", run)
+    with start_cluster(run):
+        train_last_round(run)
+        url, *key = list_reader_options(run)
+        run_json("fetch", url, *key, "--output", tmp_path / "checkpoint")
+    assert "text" in run_json("generate", tmp_path / "checkpoint", "--prompt", "")
+
+
+def test_the_configuration_names_no_code():
+    keys = "auto_map", "custom_pipelines", "attn_implementation", "_attn_implementation_internal"
+    document = {"model_type": "llama", "use_cache": True} | dict.fromkeys(keys, "someone/code")
+    _, text = parse_configuration("config.json", json.dumps(document).encode())
+    assert b"someone" not in text and b"use_cache" in text
+
+
+def test_a_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
+    table, path = pyarrow.table({"text": split_text(TEXT)}), tmp_path / "data.parquet"
+    pyarrow.parquet.write_table(table, path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(TEXT[500:520].encode(), b"x" * 20, 1))
+    with pytest.raises(ConfigurationError, match="checksum"):
+        check_file(path, "text")
