@@ -161,9 +161,10 @@ class ModelPreparation:
                 lines += describe_files(
                     title, [check_file(item, self._text_field) for item in paths]
                 )
+        lines += describe_skipped_files(self._skipped_paths)
         if not self._validation_paths:
             lines.append(f"Held out for the loss: the end of {self._training_paths[-1]}")
-        return [*lines, *describe_skipped_files(self._skipped_paths)]
+        return lines
 
     def write_dataset(self, directory: Path) -> RecipeV2:
         tokenizer, token_bytes, training_tokens = self._tokenizer, self._dimensions.token_bytes, 0
