@@ -193,6 +193,13 @@ class _ChunkedBody(aiohttp.Payload):
             await asyncio.sleep(0)
 
 
+async def _read_chunk(content: aiohttp.StreamReader, limit: BandwidthLimit | None) -> bytes:
+    try:
+        return await (content.read(limit.chunk_bytes) if limit else content.readany())
+    except RuntimeError as error:  # aiohttp has closed the connection at a framing error.
+        raise aiohttp.ClientConnectionError(str(error)) from error
+
+
 class Exchange:
     """One request and its response. Use it inside `timeout`, which moving bytes postpone."""
 
@@ -227,7 +234,7 @@ class Exchange:
     async def read_body(self, max_bytes: int, limit: BandwidthLimit | None) -> bytes:
         content, body_bytes = cast(aiohttp.ClientResponse, self._response).content, 0
         chunks: list[bytes] = []
-        while chunk := await (content.read(limit.chunk_bytes) if limit else content.readany()):
+        while chunk := await _read_chunk(content, limit):
             chunks.append(chunk)
             body_bytes += len(chunk)
             if body_bytes > (MAX_DRAINED_BYTES if self._state.is_cancelled else max_bytes):

@@ -7,7 +7,8 @@ import importlib
 import re
 import time
 from collections.abc import Mapping
-from email.utils import mktime_tz, parsedate_tz
+from datetime import UTC
+from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Self, cast
 from urllib.parse import quote, urlsplit
@@ -184,6 +185,7 @@ class HttpTransport:
                 if response.status not in _RANGE_STATUSES:
                     raise _UntypedReplyError(response)
                 max_bytes = max(read.max_bytes or 0, MAX_MIRROR_BYTES)
+                max_bytes = min(max_bytes, read.object_bytes or max_bytes)
                 return await self._read_range(exchange, response, read, max_bytes)
         except http_client.EXCHANGE_ERRORS as error:
             raise _build_failure(f"the mirror at {base_url}", exchange, error) from error
@@ -306,10 +308,12 @@ def _parse_retry_after_ms(headers: Mapping[str, str]) -> int | None:
     value = headers.get("Retry-After", "").strip()
     if re.fullmatch(r"[0-9]{1,9}", value):
         seconds = float(value)
-    elif (date := parsedate_tz(value)) and 1970 < date[0] < 3000:
-        seconds = max(0, mktime_tz(date) - time.time())
     else:
-        return None
+        try:
+            date = parsedate_to_datetime(value)
+        except (ValueError, OverflowError):
+            return None
+        seconds = max(0, date.replace(tzinfo=date.tzinfo or UTC).timestamp() - time.time())
     return int(1000 * min(seconds, MAX_RETRY_AFTER_SECONDS))
 
 

@@ -31,6 +31,8 @@ def verify_mirror_url(
 
 class MirrorRead(RangeRead, frozen=True):
     object_name: str
+    # The size that an aggregator has named. A longer reply is refused.
+    object_bytes: int | None = None
 
 
 # No node serves this. The name of the called node is the URL from a `MirrorLocation`.

@@ -185,7 +185,7 @@ class MirrorClient:
         parts = []
         for offset in range(0, item.byte_count, max_request_bytes):
             byte_count = min(max_request_bytes, item.byte_count - offset)
-            request = MirrorRead(item.name, offset=offset, max_bytes=byte_count)
+            request = MirrorRead(item.name, item.byte_count, offset=offset, max_bytes=byte_count)
             reply = await session.transport.call(
                 url, GET_MIRROR_OBJECT, request, timeout_ms=READ_TIMEOUT_MS
             )
