@@ -10,6 +10,7 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NODE_ADDRESS, caller_address
 from roundledger.server.caching import SingleFlight
 from roundledger.server.fair_queues import FairSemaphore
+from roundledger.server.polls import ParkedPolls
 from tests.network.support import (
     GET_ITEM,
     ItemRead,
@@ -47,6 +48,24 @@ def test_addresses_take_turns_and_the_nodes_leave_them_an_eighth():
         queue, addresses = RecordingQueue(), ["a"] * 4 + ["b"] + [NODE_ADDRESS] * 16
         await asyncio.gather(*(start_as(item, queue.take_turn, item[0]) for item in addresses))
         assert "".join(queue.labels) == "a" + "nnnnnnna" + "nnnnnnnb" + "nnaa"
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("is_poll", [False, True])
+def test_paced_verification_or_poll_passes_the_backlog_of_another_address(is_poll):
+    async def scenario():
+        polls, resumed_addresses = ParkedPolls(), []
+
+        async def wait_for_turn():
+            await (polls.park_poll("key", 60_000) if is_poll else polls.pacer.wait_for_turn())
+            resumed_addresses.append(caller_address.get())
+
+        tasks = [start_as(address, wait_for_turn) for address in "a" * 1000 + "b"]
+        await asyncio.sleep(0)
+        polls.wake_polls(None)
+        await asyncio.gather(*tasks)
+        assert resumed_addresses.index("b") == 1
 
     asyncio.run(scenario())
 

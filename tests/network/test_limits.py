@@ -3,6 +3,7 @@
 import asyncio
 import select
 import socket
+import ssl
 import sys
 import weakref
 from contextlib import AsyncExitStack, ExitStack, closing, suppress
@@ -176,6 +177,35 @@ def test_a_new_address_evicts_a_connection_of_the_largest_holder(open_connection
             await wait_until(lambda: fixture.get_metric("connections") == share.used == 1)
 
     uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True], ids=["handshake", "abandoned poll"])
+def test_a_new_address_evicts_a_tls_connection(open_connections, tmp_path, caplog, is_abandoned):
+    async def scenario():
+        context = build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))
+        client_context = ssl.create_default_context()
+        client_context.check_hostname, client_context.verify_mode = False, ssl.CERT_NONE
+        async with start_http(context, max_connections=4) as fixture:
+            share, service = fixture.server.listener.share, fixture.service
+            for count, index in enumerate([0, 0, 1, 2], 1):
+                [client] = open_connections(fixture.port, 1, address=f"127.0.1.{index}")
+                if is_abandoned:
+                    _, writer = await asyncio.open_connection(
+                        sock=client, ssl=client_context, server_hostname="node"
+                    )
+                    writer.write(build_request("POST", "/echo", body=encode(Echo(is_gated=True))))
+                    await wait_until(lambda count=count: service.request_count == count)
+                    writer.transport.abort()
+            expected_count = 0 if is_abandoned else 4
+            await wait_until(lambda: share.used == 4)
+            await wait_until(lambda: fixture.get_metric("connections") == expected_count)
+            assert await fixture.call(ECHO, Echo()) == Echo()
+            service.gate.set()
+            await wait_until(lambda: fixture.get_metric("connections") == share.used)
+            assert share.get_held_amount("127.0.1.0") <= 1
+
+    uvloop.run(scenario())
+    assert not caplog.records
 
 
 def test_strangers_on_the_peer_port_neither_exclude_nor_evict_a_node(open_connections):

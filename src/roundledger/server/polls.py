@@ -1,11 +1,12 @@
 """Long polls, and the pace at which a burst of them resumes."""
 
 import asyncio
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Hashable, Iterable
 from typing import Generic, TypeVar
 
 from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.rpc import caller_address
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 
@@ -13,28 +14,37 @@ POLLS_PER_ITERATION = 128
 
 
 class Pacer:
-    """Resumes at most `batch_size` tasks per iteration, so heartbeats are not starved."""
+    """Resumes at most `batch_size` tasks per iteration, so heartbeats are not starved.
+
+    Addresses take turns.
+    """
 
     def __init__(self, batch_size: int) -> None:
         self._batch_size = batch_size
-        self._waiters: deque[asyncio.Future[None]] = deque()
+        self._queues: OrderedDict[str, deque[asyncio.Future[None]]] = OrderedDict()
 
-    def enqueue(self, waiter: asyncio.Future[None]) -> None:
-        if not self._waiters:
+    def enqueue(self, waiter: asyncio.Future[None], address: str) -> None:
+        if not self._queues:
             waiter.get_loop().call_soon(self._resume_batch)
-        self._waiters.append(waiter)
+        if (queue := self._queues.get(address)) is None:
+            queue = self._queues[address] = deque()
+        queue.append(waiter)
 
     async def wait_for_turn(self) -> None:
         waiter = asyncio.get_running_loop().create_future()
-        self.enqueue(waiter)
+        self.enqueue(waiter, caller_address.get())
         await waiter
 
     def _resume_batch(self) -> None:
-        for _ in range(min(self._batch_size, len(self._waiters))):
-            if not (waiter := self._waiters.popleft()).done():
+        for _ in range(self._batch_size):
+            address, queue = self._queues.popitem(last=False)
+            if not (waiter := queue.popleft()).done():
                 waiter.set_result(None)
-        if self._waiters:
-            asyncio.get_running_loop().call_soon(self._resume_batch)
+            if queue:
+                self._queues[address] = queue
+            elif not self._queues:
+                return
+        asyncio.get_running_loop().call_soon(self._resume_batch)
 
 
 class ParkedPolls(Generic[KeyT]):
@@ -42,7 +52,8 @@ class ParkedPolls(Generic[KeyT]):
 
     def __init__(self) -> None:
         self.pacer = Pacer(POLLS_PER_ITERATION)
-        self._waiters: dict[KeyT, dict[asyncio.Future[None], None]] = {}
+        # Each with its address.
+        self._waiters: dict[KeyT, dict[asyncio.Future[None], str]] = {}
 
     def __len__(self) -> int:
         return sum(map(len, self._waiters.values()))
@@ -54,8 +65,10 @@ class ParkedPolls(Generic[KeyT]):
         """Return once `key` is woken, or after `wait_ms`."""
         loop = asyncio.get_running_loop()
         waiters, waiter = self._waiters.setdefault(key, {}), loop.create_future()
-        waiters[waiter] = None
-        timer = loop.call_later(min(wait_ms, MAX_WAIT_MS) / 1000, self.pacer.enqueue, waiter)
+        waiters[waiter] = address = caller_address.get()
+        timer = loop.call_later(
+            min(wait_ms, MAX_WAIT_MS) / 1000, self.pacer.enqueue, waiter, address
+        )
         try:
             await waiter
         finally:
@@ -67,5 +80,5 @@ class ParkedPolls(Generic[KeyT]):
     def wake_polls(self, keys: Iterable[KeyT] | None) -> None:
         """None wakes all of them."""
         for key in list(self._waiters) if keys is None else keys:
-            for waiter in self._waiters.pop(key, ()):
-                self.pacer.enqueue(waiter)
+            for waiter, address in self._waiters.pop(key, {}).items():
+                self.pacer.enqueue(waiter, address)
