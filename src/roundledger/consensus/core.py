@@ -21,7 +21,6 @@ from roundledger.consensus.messages import (
     AppendRequest,
     Envelope,
     HardState,
-    MembershipKind,
     PeerMessage,
     VoteReply,
     VoteRequest,
@@ -200,7 +199,7 @@ class Consensus(ElectionRules, FollowerRules):
             self._settled_change_count += 1
             if change.kind.is_hold or change.replica_index != self.own.replica_index:
                 continue
-            if change.kind is MembershipKind.REJOIN and change.nonce == self.own.nonce:
+            if change.kind.admits_process and change.nonce == self.own.nonce:
                 self._clear_disk_flags()
                 self.own, self.rejoin_index = replace(self.own, is_active=True), log_index
             elif self.own.is_active:

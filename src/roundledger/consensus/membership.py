@@ -1,7 +1,7 @@
 """The rejoin rule: which replicas count toward a quorum.
 
 A process cannot tell whether its disk is old, so it may have forgotten votes and entries. It
-counts as an ordinary Raft member only after the others have committed its `REJOIN` entry.
+counts as an ordinary Raft member only after the others have committed its `REJOIN` or `ADD`.
 """
 
 from collections.abc import Iterable
@@ -44,8 +44,11 @@ class Membership:
         self.holds: tuple[MembershipChange, ...] = ()
         # Of the `ADD` and `REMOVE` entries.
         self.change_count = 0
+        self._last_voter_change: MembershipChange | None = None
         for change in changes:
-            self.change_count += change.kind.changes_voters
+            if change.kind.changes_voters:
+                self.change_count += 1
+                self._last_voter_change = change
             if change.kind.is_hold:
                 self.holds += (change,)
             elif change.kind is MembershipKind.REMOVE:
@@ -57,9 +60,7 @@ class Membership:
         self.voter_indexes = sorted(latest)
         self.majority = compute_majority(len(latest))
         self.member_nonces = {
-            index: change.nonce
-            for index, change in latest.items()
-            if change.kind in (MembershipKind.REJOIN, MembershipKind.ADD)
+            index: change.nonce for index, change in latest.items() if change.kind.admits_process
         }
         # `SUSPEND` alone removes no replica: it could commit through the quorum that it creates.
         self.cold_quorum = [
@@ -70,16 +71,29 @@ class Membership:
 
     def __hash__(self) -> int:
         members = *self.latest.items(), *self.cold_quorum, *self.member_nonces.items()
-        counts = self.majority, self.change_count
+        counts = self.majority, self.change_count, self._last_voter_change
         return hash((*counts, self.holds, self.loss, *members, *self.voter_indexes))
 
     def is_member(self, incarnation: Incarnation) -> bool:
         return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
 
-    def has_normal_quorum(self, incarnations: Iterable[Incarnation]) -> bool:
-        return (
-            sum(item.is_active and self.is_member(item) for item in incarnations) >= self.majority
+    def is_counted(self, incarnation: Incarnation) -> bool:
+        """Return whether it counts toward a normal quorum.
+
+        An `ADD` that makes the number of voters even raises the majority, so its process counts at
+        once. The rest of such a quorum is half of the voters and a majority of the previous ones.
+        It meets every other quorum, whatever that process has forgotten.
+        """
+        return self.is_member(incarnation) and (
+            incarnation.is_active
+            or (
+                len(self.latest) % 2 == 0
+                and self.latest[incarnation.replica_index] == self._last_voter_change
+            )
         )
+
+    def has_normal_quorum(self, incarnations: Iterable[Incarnation]) -> bool:
+        return sum(map(self.is_counted, incarnations)) >= self.majority
 
     def is_log_lost(self, incarnations: list[Incarnation]) -> bool:
         """A committed entry is on a majority, so only fewer new disks leave a copy of each.
@@ -110,9 +124,7 @@ class Membership:
             cold_value = max(cold_value, self._compute_survivors_value(self.loss, reports))
         if self.is_log_lost([sender for sender, _ in reports]):
             cold_value = NO_QUORUM
-        active_values = sorted(
-            [value for sender, value in reports if sender.is_active and self.is_member(sender)]
-        )
+        active_values = sorted([value for sender, value in reports if self.is_counted(sender)])
         if len(active_values) < self.majority:
             return cold_value
         return max(cold_value, active_values[-self.majority])

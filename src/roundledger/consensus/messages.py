@@ -28,13 +28,17 @@ class MembershipKind(IntEnum):
     HOLD_RESTORED = 3
     # The log's owner has proof that it lacks some.
     HOLD_CONTRADICTED = 4
-    # The replica becomes a voter, like one of the first that has not joined yet.
+    # The replica becomes a voter. Its nonce acts as in `REJOIN`; release 0.4.0 stored none.
     ADD = 5
     REMOVE = 6
 
     @property
     def is_hold(self) -> bool:
         return self in (MembershipKind.HOLD_RESTORED, MembershipKind.HOLD_CONTRADICTED)
+
+    @property
+    def admits_process(self) -> bool:
+        return self in (MembershipKind.REJOIN, MembershipKind.ADD)
 
     @property
     def changes_voters(self) -> bool:
@@ -82,7 +86,7 @@ class Incarnation(Record, frozen=True):
 
     replica_index: Unsigned
     nonce: Unsigned
-    # Its `REJOIN` entry is committed and on its own disk.
+    # Its `REJOIN` or `ADD` entry is committed and on its own disk.
     is_active: bool = False
     is_disk_failing: bool = False
     # The `Outline.origin` of its log, or of the log that it has lost. 0 if there is neither.

@@ -31,14 +31,14 @@ def plan_voter_change(
     floor_indexes = {i.replica_index for i in incarnations if i.floor >= membership.change_count}
     if len(floor_indexes & voter_indexes) < membership.majority:
         return None
-    learner_indexes = {item.replica_index for item in peers} - voter_indexes
+    nonces = {i.replica_index: i.nonce for i in peers if i.replica_index not in voter_indexes}
     # A leader that is to leave transfers its leadership first.
     for kind, indexes in (
-        (MembershipKind.ADD, learner_indexes.intersection(target_indexes)),
+        (MembershipKind.ADD, nonces.keys() & target_indexes),
         (MembershipKind.REMOVE, voter_indexes - {*target_indexes, own.replica_index}),
     ):
         for replica_index in sorted(indexes):
-            change = MembershipChange(kind, replica_index, UNUSED_NONCE)
+            change = MembershipChange(kind, replica_index, nonces.get(replica_index, UNUSED_NONCE))
             changed = log.build_membership(log.last_index, change)
             # The cold quorum must remain a majority.
             min_count = max(changed.majority, MIN_VOTER_COUNT)
