@@ -16,7 +16,9 @@ from roundledger.protocol.api import (
 from roundledger.protocol.api.added_data import STORE_SHARD, StorageGrant, StoreShardRequest
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.lost_replicas import DECLARE_LOST, DeclarationRequest, LossDeclaration
+from roundledger.protocol.api.servers import DELIVER_BEACON, BeaconDelivery, DeliveryRequest
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
+from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.certificates import Certificate, Cosignature, Cosigned, Finalization
 from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.contributions import Slot, hash_header
@@ -128,6 +130,8 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield STORE_SHARD, StoreShardRequest(signed, 0, b"")
     for signed in sign_wrongly(owner.key, LossDeclaration(lost_indexes=(2,), nonces=(1, 1, 0))):
         yield DECLARE_LOST, DeclarationRequest(signed)
+    for signed in sign_wrongly(owner.key, BeaconDelivery(chain=BeaconChain((bytes(32),)))):
+        yield DELIVER_BEACON, DeliveryRequest(signed)
     yield from _build_wrongly_cosigned_requests(owner, sign_wrongly)
 
 

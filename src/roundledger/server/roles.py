@@ -51,6 +51,7 @@ def _connect_url(url: str, owner_key: PublicKey) -> HttpTransport:
 def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
     match config.role:
         case NodeRole.REPLICA:
+            from roundledger.server.replica.api.beacon_delivery import BeaconDeliveryService
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
@@ -62,7 +63,10 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
                 connect_url=_connect_url,
             )
             context = replace(context, initial_orders=directory.read_initial_orders(context.run))
-            return Replica(context, config.settings.replica, keys, beacons)
+            replica = Replica(context, config.settings.replica, keys, beacons)
+            delivery = BeaconDeliveryService(context, beacons, directory.add_beacon)
+            delivery.bind_endpoints(replica.service)
+            return replica
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)
         case NodeRole.REFEREE:

@@ -4,18 +4,36 @@ from collections.abc import Sequence
 
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import build_read_route
+from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.node_set import NodeSet
 from roundledger.protocol.nodes import ChangeReplicas, RemoveNode
 from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.signatures import NamedStatement, Signed
 
 
 class NodeOrdersReply(Message, frozen=True):
     # Those about nodes and replicas' keys that this node has seen in the ledger or at a peer.
     orders: tuple[Signed[Order], ...]
+
+
+class BeaconDelivery(NamedStatement, frozen=True, kw_only=True):
+    """A secret, which no node logs or passes on. An order activates the chain."""
+
+    DOMAIN = "beacon-delivery"
+
+    chain: BeaconChain
+
+
+class DeliveryRequest(Message, frozen=True):
+    delivery: Signed[BeaconDelivery]
+
+
+class DeliveryReply(Message, frozen=True):
+    # Of the replica that has synced the chain.
+    replica_index: Unsigned
 
 
 class ReplicaReport(Message, frozen=True):
@@ -99,4 +117,11 @@ GET_REPLICA_REPORTS = Endpoint(
     ReplicaReports,
     "The voters of the replicated log, and how far each replica has caught up.",
     build_read_route("/v1/replicas"),
+)
+DELIVER_BEACON = Endpoint(
+    "deliver_beacon",
+    DeliveryRequest,
+    DeliveryReply,
+    "Store a beacon chain that the owner has signed. It needs no quorum.",
+    Route(NodeRole.REPLICA, "POST", "/v1/beacon-chains"),
 )
