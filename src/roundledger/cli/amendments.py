@@ -14,6 +14,7 @@ from roundledger.cli.orders import (
     query_cluster,
     save_orders,
     sign_or_issue,
+    submit_and_report,
 )
 from roundledger.cli.output import print_lines, print_report
 from roundledger.protocol.errors import ConfigurationError
@@ -105,7 +106,7 @@ def add_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Write the directory of a new referee, and admit it without restarting any node."""
-    from roundledger.owner.ordering.orders import fetch_orders
+    from roundledger.owner.ordering.orders import fetch_orders, issue_actions
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.servers.referees import create_referee, find_unconfirmed_referee
 
@@ -116,10 +117,15 @@ def add_referee(
     applied = [] if output or unconfirmed else query_cluster(owner.directory, fetch_applied)
     with owner.lock_files():
         action = unconfirmed or create_referee(owner, machine, port, applied)
-    sign_or_issue(owner, action, output, as_json)
+    if output:
+        sign_or_issue(owner, action, output, as_json)
+    else:
+        issue = partial(issue_actions, owner=owner, actions=[action], keeps_records=True)
+        submit_and_report(owner.directory, issue, as_json)
     if not as_json:
         path = f"nodes/referee-{action.referee_index}"
         print_lines(f"Copy {path} to its server, and run: roundledger node {path}")
+    owner.delete_unconfirmed_order(action)  # Until now, a repeated command names the same referee.
 
 
 @app.command("remove-referee")

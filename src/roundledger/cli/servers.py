@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from roundledger.client.calls.session import Session
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.servers.replica_changes import ReplicaChanger
+    from roundledger.protocol.nodes import NodeRecord
 
 app = typer.Typer()
 app.command("balance")(balance_stripes)
@@ -64,17 +65,20 @@ def add_server(
     from roundledger.owner.servers.nodes import add_node
     from roundledger.protocol.rpc import NodeRole
 
+    def report_node(node: NodeRecord) -> None:
+        name, path = node.id.name, f"nodes/{node.id.name}"
+        next_step = f"promote DIR {name}" if role is _Role.REPLICA else "balance DIR"
+        print_report(
+            {"node": name, "url": node.url},
+            f"Copy {path} to its server, and run: roundledger node {path}",
+            f"Then run: roundledger servers {next_step}",
+            as_json=as_json,
+        )
+
     owner = open_owner(directory)
-    node = query_cluster(
-        owner.directory, lambda session: add_node(session, owner, NodeRole(role), machine, port)
-    )
-    name, path = node.id.name, f"nodes/{node.id.name}"
-    next_step = f"promote DIR {name}" if role is _Role.REPLICA else "balance DIR"
-    print_report(
-        {"node": name, "url": node.url},
-        f"Copy {path} to its server, and run: roundledger node {path}",
-        f"Then run: roundledger servers {next_step}",
-        as_json=as_json,
+    query_cluster(
+        owner.directory,
+        lambda session: add_node(session, owner, NodeRole(role), machine, port, report_node),
     )
 
 
@@ -102,14 +106,24 @@ def remove_server(
     as_json: JsonOption = False,
 ) -> None:
     """Make every node and client refuse a replica or a drained aggregator, for good."""
-    from roundledger.owner.servers.credentials import list_shared_secrets
+    from roundledger.owner.servers.beacons import replace_exposed_beacon
+    from roundledger.protocol.rpc import NodeRole
 
     owner, name = open_owner(directory), node.strip().lower()
-    query_cluster(
-        owner.directory, lambda session: _build_changer(session, owner, timeout).remove_node(name)
-    )
+
+    async def remove_node(session: Session) -> list[str]:
+        """Return the notes for the owner."""
+        await _build_changer(session, owner, timeout).remove_node(name)
+        if not NodeRole.REPLICA.select_names([name]):
+            return ["If you cannot erase its directory, replace the secret key of each archive."]
+        return [
+            f"{item} lacks the new beacon chain, and cannot lead. Repeat the command once it runs."
+            for item in await replace_exposed_beacon(session, owner)
+        ]
+
+    notes = query_cluster(owner.directory, remove_node)
     _report_voters(owner, name, f"{name} is removed. Stop it, and erase its directory.", as_json)
-    print_notes(*list_shared_secrets(name))
+    print_notes(*notes)
 
 
 def _report_voters(owner: Owner, node_name: str, message: str, as_json: bool) -> None:

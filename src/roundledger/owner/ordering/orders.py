@@ -204,8 +204,13 @@ async def issue_actions(
     owner: Owner,
     actions: Sequence[Action],
     sign_order: Callable[[Action], Signed[Order]] | None = None,
+    *,
+    keeps_records: bool = False,
 ) -> list[Signed[Order]]:
-    """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
+    """Number `actions` after the ledger's last order, because `owner/` may be an old backup.
+
+    With `keeps_records`, the caller deletes the record of each order once it has reported it.
+    """
     present_credential(session, owner.format_credential())
     last_number = await skip_used_numbers(session, owner)
     # A replica that lacks these would let the next order supersede them.
@@ -218,6 +223,9 @@ async def issue_actions(
     for action in actions:
         with _report_applied_orders(orders):
             order = await _issue_order(session, owner, action, sign_order or owner.sign_order)
-        owner.delete_unconfirmed_order(action)
+        if keeps_records:
+            owner.keep_unreported_order(action)
+        else:
+            owner.delete_unconfirmed_order(action)
         orders.append(order)
     return orders

@@ -5,6 +5,7 @@ import time
 import unicodedata
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, suppress
+from itertools import chain
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -60,7 +61,7 @@ from roundledger.protocol.signatures import (
 )
 from roundledger.protocol.upload_credentials import OWNER_INDEX, format_credential
 from roundledger.server.config import read_key_file, write_key_file
-from roundledger.storage.disk import FileDisk, lock_directory
+from roundledger.storage.disk import FileDisk, MissingFileError, lock_directory
 from roundledger.storage.local_files import (
     MAX_RECORD_FILE_BYTES,
     read_record_file,
@@ -116,6 +117,10 @@ def _read_invite_count(path: Path) -> _InviteCount:
     with suppress(RoundledgerError):
         return read_record_file(path, "invite-count", _InviteCount)
     return _InviteCount()
+
+
+def _format_order_name(stage: str, action: Action) -> str:
+    return f"{stage}-{hash_values('unconfirmed', action).hex()[:16]}.order"
 
 
 class Owner:
@@ -230,11 +235,20 @@ class Owner:
         write_order_file(self._get_unconfirmed_path(order.body.action), [order])
 
     def delete_unconfirmed_order(self, action: Action) -> None:
-        FileDisk(self.directory.owner_path).delete_file(self._get_unconfirmed_path(action).name)
+        for stage in "unconfirmed", "unreported":
+            FileDisk(self.directory.owner_path).delete_file(_format_order_name(stage, action))
+
+    def keep_unreported_order(self, action: Action) -> None:
+        """The order is confirmed, but a repeated command must still find it."""
+        names = (_format_order_name(stage, action) for stage in ("unconfirmed", "unreported"))
+        with suppress(MissingFileError):  # An earlier command has renamed it.
+            FileDisk(self.directory.owner_path).rename_file(*names)
 
     def list_unconfirmed_orders(self) -> list[Signed[Order]]:
+        """Include those whose command has not reported the confirmation."""
         orders: list[Signed[Order]] = []
-        for path in sorted(self.directory.owner_path.glob("unconfirmed-*.order")):
+        patterns = "unconfirmed-*.order", "unreported-*.order"
+        for path in sorted(chain(*map(self.directory.owner_path.glob, patterns))):
             try:
                 orders += read_order_file(path, self.run)
             except ConfigurationError:
@@ -284,8 +298,7 @@ class Owner:
         write_record_file(path, "original-numbers", list(numbers.items()))
 
     def _get_unconfirmed_path(self, action: Action) -> Path:
-        name = hash_values("unconfirmed", action).hex()[:16]
-        return self.directory.owner_path / f"unconfirmed-{name}.order"
+        return self.directory.owner_path / _format_order_name("unconfirmed", action)
 
     def _prepare_invitations(
         self, count: int, is_host: bool, is_auditor: bool, operator: str | None

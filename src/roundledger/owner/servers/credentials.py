@@ -115,7 +115,8 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     generation = max(latest + 1, time.time_ns() // 1_000_000)
     # It can also hold other nodes' keys that have leaked and been replaced since.
     issue_server_identities(directory, owner.create_authority(generation), hosts)
-    issue_peer_identities(directory, {*certificates, node_name}, certificates, generation)
+    # Only urls.toml lists a node that another copy of the run directory has added.
+    issue_peer_identities(directory, {*certificates, *hosts, node_name}, certificates, generation)
     directory.revoke_certificates([(node_name, generation)])
     if not NodeRole.REPLICA.select_names([node_name]):
         return []
@@ -141,16 +142,6 @@ def list_kept_secrets(node_name: str) -> list[str]:
             "aggregator. The old one can delete archived updates."
         )
     return secrets
-
-
-def list_shared_secrets(node_name: str) -> list[str]:
-    """Describe what a removed node still knows."""
-    if NodeRole.REPLICA.select_names([node_name]):
-        return [
-            "Its directory holds the beacon chain, which draws the audits. If you cannot erase it, "
-            "run `roundledger amend beacon`."
-        ]
-    return ["If you cannot erase its directory, replace the secret key of each archive."]
 
 
 def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:

@@ -56,25 +56,36 @@ def record_floor(directory: RunDirectory, floor: int) -> None:
 
 
 async def add_node(
-    session: Session, owner: Owner, role: NodeRole, machine: str, port: int | None = None
+    session: Session,
+    owner: Owner,
+    role: NodeRole,
+    machine: str,
+    port: int | None = None,
+    report_node: Callable[[NodeRecord], None] = lambda node: None,
 ) -> NodeRecord:
-    """Write its directory, and admit it. The call continues an equal one that was interrupted."""
-    actions = (order.body.action for order in owner.list_unconfirmed_orders())
+    """Write its directory, and admit it.
+
+    The call continues an equal one that was interrupted before `report_node` had returned.
+    """
+    actions = [order.body.action for order in owner.list_unconfirmed_orders()]
+    removed_names = (await synchronize_nodes(session, owner.directory)).removed_names
     earlier_nodes = [
         action.node
         for action in actions
         if isinstance(action, AddNode)
         and action.node.id.role is role
+        and action.node.id.name not in removed_names
         and is_same_location(action.node, machine, port)
     ]
-    await synchronize_nodes(session, owner.directory)
     applied = await fetch_orders(session, owner.run)
     with owner.lock_files():
         node = (
             earlier_nodes[0] if earlier_nodes else create_node(owner, role, machine, port, applied)
         )
-    await issue_actions(session, owner, [AddNode(node)])
+    await issue_actions(session, owner, [AddNode(node)], keeps_records=True)
     await synchronize_nodes(session, owner.directory)
+    report_node(node)
+    owner.delete_unconfirmed_order(AddNode(node))
     return node
 
 

@@ -6,6 +6,7 @@ Each function continues where an interrupted call stopped. They touch no file.
 import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 
 from roundledger.client.calls.session import Session
 from roundledger.concurrency import get_monotonic_ms
@@ -37,58 +38,78 @@ class ReplicaChanger:
 
     async def promote_replica(self, node_name: str) -> None:
         """Wait until the learner has caught up, and return once its vote is final."""
-        nodes = await self._fetch_nodes_with(node_name)
-        if node_name not in nodes.voter_names:
-            record = nodes.added.get(node_name)
-            if not record or not record.replica_key:
-                raise ConfigurationError(f"{node_name} is no replica that has yet to vote")
-            if len(nodes.voters) >= MAX_REPLICA_COUNT:
-                raise ConfigurationError(f"a run has at most {MAX_REPLICA_COUNT} voting replicas")
-            voter = ReplicaKey(index=record.id.index, public_key=record.replica_key)
-            await self._change_voters(nodes, sorted([*nodes.voters, voter], key=lambda i: i.index))
+        await self._change_voters(partial(_plan_promotion, node_name))
         await self._complete_change()
 
     async def remove_node(self, node_name: str) -> None:
         """A replica loses its vote first. The ledger refuses an aggregator that holds stripes."""
-        if node_name in (await self.fetch_nodes()).removed_names:
+        if node_name in (nodes := await self.fetch_nodes()).removed_names:
             return
-        nodes = await self._fetch_nodes_with(node_name)
-        node = parse_node_name(node_name)
-        if node_name in nodes.voter_names:
-            voters = [voter for voter in nodes.voters if voter.index != node.index]
-            if len(voters) < MIN_VOTER_COUNT:
-                raise ConfigurationError(
-                    f"a run keeps at least {MIN_VOTER_COUNT} voting replicas; add another first"
-                )
-            await self._change_voters(nodes, voters)
-        if node.role is NodeRole.REPLICA:
+        _require_node(nodes, node_name)
+        if (node := parse_node_name(node_name)).role is NodeRole.REPLICA:
+            await self._change_voters(partial(_plan_demotion, node_name))
             await self._complete_change()
         await self.issue_action(RemoveNode(node))
 
-    async def _fetch_nodes_with(self, node_name: str) -> NodeSet:
-        if not (nodes := await self.fetch_nodes()).has_node(node_name):
-            names = ", ".join(nodes.list_names())
-            raise ConfigurationError(f"{node_name!r:.40} is not one of {names}")
-        return nodes
+    async def _change_voters(self, plan_change: Callable[[NodeSet], ChangeReplicas | None]) -> None:
+        """Plan again during the wait, because another command may change the voters meanwhile."""
 
-    async def _change_voters(self, nodes: NodeSet, voters: list[ReplicaKey]) -> None:
-        action = ChangeReplicas(tuple(voters))
-        await self._wait_for_reports(lambda reports: reports.explain_untimely_order(nodes, action))
-        await self.issue_action(action)
+        def explain_wait(nodes: NodeSet, reports: ReplicaReports) -> str | None:
+            action = plan_change(nodes)
+            return reports.explain_untimely_order(nodes, action) if action else None
+
+        if action := plan_change(await self._wait_for_reports(explain_wait)):
+            await self.issue_action(action)
 
     async def _complete_change(self) -> None:
-        indexes = list((await self.fetch_nodes()).replica_keys)
-        await self._wait_for_reports(lambda reports: reports.explain_incomplete_change(indexes))
+        await self._wait_for_reports(
+            lambda nodes, reports: reports.explain_incomplete_change(list(nodes.replica_keys))
+        )
 
-    async def _wait_for_reports(self, explain_wait: Callable[[ReplicaReports], str | None]) -> None:
+    async def _wait_for_reports(
+        self, explain_wait: Callable[[NodeSet, ReplicaReports], str | None]
+    ) -> NodeSet:
+        """Return the nodes for which the wait has ended."""
         deadline_ms, last_cause = get_monotonic_ms() + self.timeout_ms, None
+        nodes = await self.fetch_nodes()
         while True:
             reports = await self.session.call_replica(GET_REPLICA_REPORTS, Empty())
             self.record_floor(reports.change_count)
-            if (cause := explain_wait(reports)) is None:
-                return
+            if reports.voter_indexes != tuple(nodes.replica_keys):
+                nodes = await self.fetch_nodes()
+            if (cause := explain_wait(nodes, reports)) is None:
+                return nodes
             if get_monotonic_ms() >= deadline_ms:
                 raise UnavailableError(f"{cause}; repeat the command to go on")
             if cause != last_cause:
                 self.report_wait(last_cause := cause)
             await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+
+
+def _require_node(nodes: NodeSet, node_name: str) -> None:
+    if not nodes.has_node(node_name):
+        raise ConfigurationError(f"{node_name!r:.40} is not one of {', '.join(nodes.list_names())}")
+
+
+def _plan_promotion(node_name: str, nodes: NodeSet) -> ChangeReplicas | None:
+    _require_node(nodes, node_name)
+    if node_name in nodes.voter_names:
+        return None
+    record = nodes.added.get(node_name)
+    if not record or not record.replica_key:
+        raise ConfigurationError(f"{node_name} is no replica that has yet to vote")
+    if len(nodes.voters) >= MAX_REPLICA_COUNT:
+        raise ConfigurationError(f"a run has at most {MAX_REPLICA_COUNT} voting replicas")
+    voter = ReplicaKey(index=record.id.index, public_key=record.replica_key)
+    return ChangeReplicas(tuple(sorted([*nodes.voters, voter], key=lambda item: item.index)))
+
+
+def _plan_demotion(node_name: str, nodes: NodeSet) -> ChangeReplicas | None:
+    if node_name not in nodes.voter_names:
+        return None
+    voters = tuple(item for item in nodes.voters if item.index != parse_node_name(node_name).index)
+    if len(voters) < MIN_VOTER_COUNT:
+        raise ConfigurationError(
+            f"a run keeps at least {MIN_VOTER_COUNT} voting replicas; add another first"
+        )
+    return ChangeReplicas(voters)
