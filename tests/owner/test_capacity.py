@@ -131,7 +131,7 @@ def test_unit_costs_reproduce_the_measured_runs(
 
 def test_the_peak_of_an_aggregator_must_fit_its_machine(tmp_path):
     table = f"[cluster]\nmachines = {[f'server-{index}' for index in range(24)]}\n"
-    report = plan_run(tmp_path, table, "--server-gb=3")
+    report = plan_run(tmp_path, f"{table}copy_count = 3\n", "--server-gb=3")
     # Each has two stripes of 75 million parameters, and with them eight arrays of 300 MB.
     assert report["memory_bytes"] / 24 < 3e9 < report["aggregator_peak_bytes"] < 3.4e9
     assert report["pace"] == 0 and "--server-gb" in report["pace_limit"]

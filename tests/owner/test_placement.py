@@ -24,7 +24,8 @@ def test_referee_machines_run_only_referees():
 def test_a_large_model_gets_several_processes_per_machine(
     machine_count, parameter_count, aggregator_count
 ):
-    cluster = ClusterSettings(machines=tuple(f"m{i}.example.org" for i in range(machine_count)))
+    machines = tuple(f"m{i}.example.org" for i in range(machine_count))
+    cluster = ClusterSettings(machines=machines, copy_count=3)
     recipe = Mock(parameter_count=parameter_count, stripe_count=16)
     placement = plan_placement(choose_aggregator_count(cluster, recipe), recipe.stripe_count)
     hosts = [node.host for node in placement.nodes if node.name.startswith("aggregator")]
@@ -46,5 +47,6 @@ def test_a_large_model_gets_several_processes_per_machine(
 def test_stripes_load_the_given_machines_evenly(
     machine_count, parameter_count, requested_count, stripe_count
 ):
-    cluster = ClusterSettings(machines=tuple(f"m{index}" for index in range(machine_count)))
+    machines = tuple(f"m{index}" for index in range(machine_count))
+    cluster = ClusterSettings(machines=machines, copy_count=3)
     assert choose_stripe_count(cluster, parameter_count, requested_count) == stripe_count

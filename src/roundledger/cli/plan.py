@@ -225,7 +225,11 @@ def _read_run(source: Path | None) -> tuple[RunSettings, Recipe]:
     path = RunDirectory(source).run_file_path if source.is_dir() else source
     settings = read_settings(path, RunSettings)
     if manifest := check_fixed_settings(path, settings):
-        cluster = replace(settings.cluster, aggregator_count=manifest.aggregator_count)
+        cluster = replace(
+            settings.cluster,
+            aggregator_count=manifest.aggregator_count,
+            copy_count=len(manifest.stripe_groups[0]),
+        )
         return replace(settings, cluster=cluster), manifest.recipe
     model = prepare_model(path.parent, settings)
     recipe = model.draft if model else settings.training.build_recipe()

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from pathlib import Path
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.setup.placement import choose_aggregator_count, plan_placement
@@ -65,9 +65,13 @@ def _iterate_fixed_values(
         if codec := getattr(training, name):
             yield name, codec.build_spec(), getattr(recipe, name)
     yield "replica_count", settings.cluster.count_replicas(), len(manifest.replica_keys)
-    groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
+    cluster = settings.cluster
+    # Releases up to 0.4.0 chose three copies for the five default replicas.
+    if len(manifest.stripe_groups[0]) == 3 and not (cluster.copy_count or cluster.replica_count):
+        cluster = replace(cluster, copy_count=3)
+    groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
     if groups != manifest.stripe_groups:  # Releases up to 0.3.0 chose one process per machine.
-        cluster = choose_aggregator_count(settings.cluster, recipe)
+        cluster = choose_aggregator_count(cluster, recipe)
         groups = plan_placement(cluster, recipe.stripe_count).stripe_groups
     yield "the aggregators of each stripe", groups, manifest.stripe_groups
 

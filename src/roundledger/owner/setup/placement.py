@@ -17,7 +17,6 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import Addresses
 from roundledger.training.layout import compute_stripe_groups
 
-DEFAULT_COPY_COUNT = 3
 LOOPBACK_HOST = "127.0.0.1"
 # A process has one event loop, which receives and relays the updates of all its stripes. Each
 # further process follows the ledger too. See journal/fixed-cost-of-a-stripe.md.
@@ -90,9 +89,7 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     if len(set(map(is_loopback, machines))) != 1:
         raise ConfigurationError(f"{machines=} mixes loopback with other addresses")
     aggregator_count = cluster.aggregator_count or max(cluster.count_replicas(), len(hosts))
-    copy_count = cluster.copy_count or min(
-        cluster.replica_count or DEFAULT_COPY_COUNT, aggregator_count
-    )
+    copy_count = cluster.copy_count or min(cluster.count_replicas(), aggregator_count)
     if aggregator_count > stripe_count * copy_count and cluster.aggregator_count:
         raise ConfigurationError(
             f"{aggregator_count=} exceeds {stripe_count=} times {copy_count=}, "
@@ -129,7 +126,7 @@ def choose_stripe_count(
         -(-parameter_count // MAX_STRIPE_PARAMETERS),
     )
     machine_count = max(1, len(cluster.machines))
-    copy_count = cluster.copy_count or cluster.replica_count or DEFAULT_COPY_COUNT
+    copy_count = cluster.copy_count or cluster.count_replicas()
 
     def is_balanced(stripe_count: int) -> bool:
         mean_count = stripe_count * copy_count / machine_count

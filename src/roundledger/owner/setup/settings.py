@@ -307,7 +307,7 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Default: one for each replica or machine, as far as there are copies of stripes to hold. With
     # `machines`, one for each 320 million parameters that a machine holds.
     aggregator_count: NodeCount | None = None
-    # The number of aggregators that hold each stripe. Default: replica_count if set, otherwise 3.
+    # The number of aggregators that hold each stripe. Default: the number of replicas.
     copy_count: NodeCount | None = None
     # One referee must be up. Default: 1 on one machine, otherwise a majority of replica_count.
     referee_count: NodeCount | None = None
