@@ -1,6 +1,7 @@
 """Replicas join and leave a simulated cluster, by the steps of `roundledger servers`."""
 
 import asyncio
+import dataclasses
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -294,3 +295,59 @@ async def test_descendant_logs_a_withdrawal_after_its_parent_has_replaced_every_
         ),
         timeout_ms=30_000,
     )
+
+
+@simulate
+async def test_waiting_promotion_follows_another_change(cluster):
+    await cluster.add_learner("replica-3")
+    cluster.kill_process("replica-3")
+    changer = dataclasses.replace(cluster.changer, timeout_ms=60_000)
+    waiting = asyncio.create_task(changer.promote_replica("replica-3"))
+    await cluster.add_voter("replica-4")
+    cluster.start_node("replica-3")
+    await waiting
+    assert len(cluster.voter_names) == 5
+
+
+def test_single_replica_gets_a_second_one_from_its_snapshot(monkeypatch):
+    monkeypatch.setattr("roundledger.storage.record_log.RECORDS_PER_SEGMENT", 4)
+    policy = PolicyV2(round_ms=1_000, window_ms=0)
+    cluster = ChangingCluster(keyed_run=build_test_run(policy, replica_count=1))
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        for _ in range(3):
+            await cluster.finalize_round()
+        await cluster.add_voter("replica-1")
+        await cluster.finalize_round()
+        assert cluster.voter_names == ["replica-0", "replica-1"]
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 5])
+def test_replacement_after_a_power_cut_starts_from_a_stored_snapshot(monkeypatch, delay_seconds):
+    monkeypatch.setattr("roundledger.storage.record_log.RECORDS_PER_SEGMENT", 4)
+    cluster = ChangingCluster()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=8)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        for _ in range(8):
+            await cluster.finalize_round()
+        for name in (names := list(cluster.nodes)):
+            cluster.kill_process(name)
+        cluster.disks["replica-2"].wipe()
+        cluster.start_node("replica-2")
+        await asyncio.sleep(delay_seconds)
+        with patch.object(cluster, "restart_on_snapshot", wraps=cluster.restart_on_snapshot) as spy:
+            for name in names:
+                if name != "replica-2":
+                    cluster.start_node(name)
+            await cluster.finalize_round()
+        spy.assert_called_once_with("replica-2")
+        await wait_until(lambda: cluster.is_ready("replica-2"))
+
+    cluster.loop.run(run_scenario())

@@ -81,7 +81,8 @@ class NodeContext:
 
     def __post_init__(self) -> None:
         if not self.nodes:
-            object.__setattr__(self, "nodes", NodeTable(self.run, self.node_disk))
+            table = NodeTable(self.run, self.node_disk, self.node_urls, self.problems)
+            object.__setattr__(self, "nodes", table)
             self.ledger_listeners.append(self.nodes.follow_ledger)
 
 

@@ -1,12 +1,13 @@
 """The replicas and aggregators that a node knows, also before it has reached the ledger.
 
-The owner's orders are stored in the node directory, so they outlast the data directory. A node that
-is not ready asks the others for later ones, because the leader may be a replica that it refuses.
+The owner's orders are stored twice in the node directory, so they outlast the data directory and
+one damaged file. A node that is not ready asks the others for later ones, because the leader may
+be a replica that it refuses.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import count
 from typing import Literal, NoReturn
@@ -24,6 +25,7 @@ from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Service, Transport
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.versions import check_encoded_version
+from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
@@ -39,8 +41,23 @@ class _OrdersFile(Record, frozen=True):
 
 
 def read_node_set(disk: Disk | None, run: Run) -> NodeSet:
-    """Peers replace the orders of a damaged file."""
-    nodes, name = create_node_set(run.manifest), _format_file_name(run)
+    """Peers replace the orders if both files are damaged."""
+    return _merge_copies(run, _read_copies(disk, run))
+
+
+def write_node_set(disk: Disk, run: Run, nodes: NodeSet, writer_name: str = "node") -> None:
+    """Processes that may write at the same time must differ in `writer_name`."""
+    for name in _list_file_names(run):
+        write_snapshot(disk, f"{name}.{writer_name}", encode(_OrdersFile(1, nodes.orders)))
+        disk.rename_file(f"{name}.{writer_name}", name)
+
+
+def _read_copies(disk: Disk | None, run: Run) -> list[NodeSet]:
+    return [_read_file(disk, run, name) for name in _list_file_names(run)]
+
+
+def _read_file(disk: Disk | None, run: Run, name: str) -> NodeSet:
+    nodes = create_node_set(run.manifest)
     try:
         if disk:
             check_encoded_version(name, payload := read_snapshot(disk, name), _OrdersFile)
@@ -52,28 +69,38 @@ def read_node_set(disk: Disk | None, run: Run) -> NodeSet:
     return nodes
 
 
-def write_node_set(disk: Disk, run: Run, nodes: NodeSet, writer_name: str = "node") -> None:
-    """Processes that may write at the same time must differ in `writer_name`."""
-    name = _format_file_name(run)
-    write_snapshot(disk, f"{name}.{writer_name}", encode(_OrdersFile(1, nodes.orders)))
-    disk.rename_file(f"{name}.{writer_name}", name)
+def _merge_copies(run: Run, copies: Sequence[NodeSet]) -> NodeSet:
+    first, second = copies
+    with suppress(VerificationError):  # One of them may be of an abandoned history.
+        return merge_node_orders(run, first, second.orders)
+    return first
 
 
-def _format_file_name(run: Run) -> str:
+def _list_file_names(run: Run) -> tuple[str, str]:
     """A directory may have been installed over an earlier run's."""
-    return f"node-orders.{run.run_id.hex()[:16]}"
+    name = f"node-orders.{run.run_id.hex()[:16]}"
+    return name, f"{name}.copy"
 
 
 class NodeTable:
-    def __init__(self, run: Run, node_disk: Disk | None) -> None:
-        self.current = read_node_set(node_disk, run)
+    def __init__(
+        self,
+        run: Run,
+        node_disk: Disk | None,
+        peer_names: Collection[str],
+        problems: ProblemRegistry,
+    ) -> None:
+        """`peer_names` are the nodes whose addresses this one has, and changes in place."""
+        self.current = _merge_copies(run, copies := _read_copies(node_disk, run))
         # It changes in place, so a `Session` can hold it.
         self.voter_names = self.current.voter_names
         # Called after each change of `current`.
         self.listeners: list[Callable[[], None]] = []
         self._run = run
         self._disk = node_disk
-        self._saved = self.current
+        self._peer_names = peer_names
+        self._problems = problems
+        self._saved = self.current if copies[0] == copies[1] else None
         self._ledger_order_count = 0
         self._has_changed = asyncio.Event()
 
@@ -90,18 +117,28 @@ class NodeTable:
     ) -> NoReturn:
         """Raise `ConfigurationError` once this node is known to be removed."""
         for turn in count():
-            if self._disk and (nodes := self.current) is not self._saved:
-                with suppress(StorageError):
-                    await asyncio.to_thread(write_node_set, self._disk, self._run, nodes)
-                    self._saved = nodes
+            await self._save_orders()
             if own_name in self.current.removed_names:
                 break
             await wait_for_event(self._has_changed, RETRY_INTERVAL_MS)
             self._has_changed.clear()
             if not is_ready():
-                names = [name for name in self.current.list_names() if name != own_name]
+                known_names = dict.fromkeys([*self.current.list_names(), *self._peer_names])
+                names = [name for name in known_names if name != own_name]
                 await self._fetch_orders(transport, names[turn % len(names)])
         raise ConfigurationError(f"the owner has removed {own_name} from the run")
+
+    async def _save_orders(self) -> None:
+        if not self._disk or (nodes := self.current) is self._saved:
+            return
+        try:
+            await asyncio.to_thread(write_node_set, self._disk, self._run, nodes)
+        except StorageError as error:
+            message = f"cannot store the orders about servers in its node directory: {error}"
+            self._problems.report_problem("node_directory_failing", message, subject="orders")
+        else:
+            self._problems.clear_problem("node_directory_failing", subject="orders")
+            self._saved = nodes
 
     async def _fetch_orders(self, transport: Transport, node_name: str) -> None:
         with suppress(RequestError):

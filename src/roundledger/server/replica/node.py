@@ -168,9 +168,7 @@ class Replica:
     async def run(self) -> None:
         interval_entries = self._settings.snapshot_interval_entries
         if not self._has_snapshot:
-            await restart_on_peer_snapshot(
-                self._context, self._cluster.peer_names, interval_entries, self._origin.origin
-            )
+            await restart_on_peer_snapshot(self._cluster, interval_entries, self._origin.origin)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(
                 request_state_checks(self.log, self.applier, self._checker, interval_entries)
@@ -379,4 +377,4 @@ class Replica:
         bind(peer_api.LEADER_REPORT_LIVENESS, self._report_liveness)
         bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)
         bind(peer_api.GET_STATE_CHECK, self._checker.get_check)
-        bind(peer_api.COPY_SNAPSHOT, self._checker.copy_snapshot)
+        bind(peer_api.COPY_SNAPSHOT, self._checker.copy_any_snapshot)

@@ -92,8 +92,9 @@ class LogReader:
 
     async def handle_outline_request(self, request: OutlineRequest) -> OutlineReply:
         last_index = request.last_index
-        if last_index > self._log.commit_index:
-            raise UnavailableError(f"commit_index={self._log.commit_index} is behind {last_index}")
+        known_index = min(self._known_commit_index, self._log.durable_index)
+        if last_index > (commit_index := max(self._log.commit_index, known_index)):
+            raise UnavailableError(f"{commit_index=} is behind {last_index}")
         [entry] = await self.read_entries(last_index, last_index, 1)
         return OutlineReply(self._log.outline.get_prefix(last_index), entry)
 

@@ -69,7 +69,8 @@ class ReplicatedLog(LogView):
         self._transport = CheckedTransport(transport)
         self._random = random
         self._settings = settings
-        self._identity = LogIdentity(disk, origin, is_only_copy=replica_count == 1)
+        is_only_copy = (replica_index, replica_count) == (0, 1)
+        self._identity = LogIdentity(disk, origin, is_only_copy=is_only_copy)
         self.applied_index = applied_index
         self._snapshot_index = max(applied_index, known_commit_index)
         # An idle core answers for the properties until `run` has read the disk.

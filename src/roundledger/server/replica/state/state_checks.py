@@ -32,6 +32,7 @@ from roundledger.server.replica.state.snapshots import (
 )
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.snapshot import read_snapshot
 
 RETAINED_CHECK_COUNT = 64
 RETRY_DELAY_MS = 200
@@ -106,6 +107,22 @@ class StateChecker:
         if self._confirmed and self._confirmed.check.layout_digest != request.layout_digest:
             raise UnavailableError(f"{self._cluster.node_name} runs another release")
         return peer_api.StoredBytesReply(self.get_confirmed_payload())
+
+    async def copy_any_snapshot(self, request: SnapshotRequest) -> peer_api.StoredBytesReply:
+        """Answer a starting replica, also without a quorum. No bytes mean that there is none.
+
+        A majority had confirmed the stored snapshot before it was written.
+        """
+        with suppress(UnavailableError):
+            return await self.copy_snapshot(request)
+        try:
+            payload = await asyncio.to_thread(read_snapshot, self._disk, SNAPSHOT_NAME)
+        except StorageError:
+            return peer_api.StoredBytesReply(b"")
+        log = self._cluster.log
+        log.get_incarnation()  # It raises until the log runs.
+        is_usable = log.last_index >= log.get_known_commit_index() and not log.describe_conflict()
+        return peer_api.StoredBytesReply(payload if is_usable else b"")
 
     async def get_check(self, request: peer_api.StateCheckRequest) -> StateCheck:
         await self.changes.wait_until(lambda: self._checks.get(request.log_index), BRIEF_WAIT_MS)
