@@ -51,6 +51,7 @@ def describe_round(round_, list_withdrawn, extra_fields):
             "appointed_hosts",
             "abandoned",
             "struck",
+            "removed_ids",
         ),
         **list_fields(round_.audits, *audit_names, *set_names),
         **extra_fields,

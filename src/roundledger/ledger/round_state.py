@@ -83,6 +83,8 @@ class Round(Struct):
     abandoned: dict[ContributionId, Contribution] = field(default_factory=dict)
     # By contribution id. The referee re-executes each before the round is final.
     struck: dict[ContributionId, Contribution] = field(default_factory=dict)
+    # By host index: the keys of `abandoned` and `struck`, in order of removal.
+    removed_ids: dict[ParticipantIndex, list[ContributionId]] = field(default_factory=dict)
 
     seal_index: LogIndex | None = None
     commit: CommittedRound | None = None
@@ -204,11 +206,9 @@ class Round(Struct):
     def list_records(self, host_index: ParticipantIndex) -> list[Contribution]:
         """Return the host's contributions that the state holds: current, abandoned or struck."""
         records = list(filter(None, [self.find_contribution(host_index)]))
-        if host_index in self.audits.removal_counts:
-            table = self.table
-            rows = table.convert_ids([*self.abandoned, *self.struck])
-            is_own = table.contributions["host"][rows] == table.participant_rows[host_index]
-            records += list_contributions(self.audits.rows, rows[is_own])
+        if ids := self.removed_ids.get(host_index):
+            for removed in self.abandoned, self.struck:
+                records += [removed[key] for key in ids if key in removed]
         return records
 
     def select_influential(self, records: Iterable[Contribution]) -> list[Contribution]:

@@ -140,6 +140,10 @@ def record_removals(state: LedgerState, round_: Round, rows: Integers) -> None:
     locations, abandoned = table.contributions["location"], rows[is_kept & ~is_struck]
     locations[rows] = np.where(is_struck, Location.STRUCK.value, Location.NONE.value)
     locations[abandoned] = Location.ABANDONED.value
+    kept = rows[is_kept | is_struck]
+    kept_hosts = table.list_indexes(table.contributions["host"][kept])
+    for host_index, contribution_id in zip(kept_hosts, table.list_ids(kept), strict=True):
+        round_.removed_ids.setdefault(host_index, []).append(contribution_id)
     for contribution in list_contributions(round_.audits.rows, abandoned):
         round_.abandoned[contribution.contribution_id] = contribution
     for contribution in list_contributions(round_.audits.rows, rows[is_struck]):

@@ -65,13 +65,22 @@ def list_replayable_records(state: LedgerState, round_: Round) -> list[Contribut
     Anybody could upload one again, and a fake would then convict its executor for pardoned work.
     Only a substitute has any, because a convicted host never returns to its own slot.
     """
+    substitutes = round_.appointed_hosts.keys() & state.audits.pardons.keys()
+    host_indexes = {host for index in substitutes for host in round_.appointed_hosts[index]}
+    return [item for host in sorted(host_indexes) for item in _list_replayable(state, round_, host)]
+
+
+def _list_replayable(
+    state: LedgerState, round_: Round, host_index: ParticipantIndex
+) -> list[Contribution]:
     pardons = state.audits.pardons
     if not (state.rules.limits_pardons and pardons):
         return []
     return [
         item
-        for item in round_.abandoned.values()
-        if item.executor_index in pardons
+        for item in round_.list_records(host_index)
+        if item.contribution_id in round_.abandoned
+        and item.executor_index in pardons
         and item.is_substituted
         and item.finding is None
         and item.header.slot.base_digest == round_.base_digest
@@ -81,7 +90,7 @@ def list_replayable_records(state: LedgerState, round_: Round) -> list[Contribut
 
 def is_replayable(state: LedgerState, header: Header) -> bool:
     round_ = state.rounds.get(header.slot.round_number)
-    records = list_replayable_records(state, round_) if round_ else []
+    records = _list_replayable(state, round_, header.slot.host_index) if round_ else []
     return any(item.header == header for item in records)
 
 

@@ -1,6 +1,6 @@
 """Owns the arrays of the table: their growth, the removal of a final round, and their encoding."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from itertools import repeat
 from operator import attrgetter
@@ -120,6 +120,16 @@ class Columns(dict[str, "memoryview[Any]"]):
         return self.setdefault(name, self._array[name].data)
 
 
+def _decode_headers(
+    blocks: dict[LogIndex, bytes], ranges: list[Integers], item_type: Any = SignedHeader
+) -> list[Any]:
+    """`ranges` is a result of `Table._locate_headers`."""
+    items = zip(*(column.tolist() for column in ranges), strict=True)
+    parts = [blocks[index][start:stop] for index, start, stop in items]
+    prefix = _MESSAGEPACK_ARRAY_32 + len(parts).to_bytes(4)
+    return decode(b"".join([prefix, *parts]), list[item_type])
+
+
 class Table:
     """A contribution's row is its id minus `first_id`."""
 
@@ -231,11 +241,19 @@ class Table:
         return block[columns["header_start"][row] : columns["header_stop"][row]]
 
     def decode_headers(self, rows: Integers, item_type: Any = SignedHeader) -> list[Any]:
+        return _decode_headers(self.header_blocks, self._locate_headers(rows), item_type)
+
+    def iterate_header_batches(self, rows: Integers, size: int) -> Iterator[list[SignedHeader]]:
+        """Decode each batch on demand. Later changes of the table do not affect the result."""
+        blocks, ranges = dict(self.header_blocks), self._locate_headers(rows)
+        return (
+            _decode_headers(blocks, [column[start : start + size] for column in ranges])
+            for start in range(0, len(rows), size)
+        )
+
+    def _locate_headers(self, rows: Integers) -> list[Integers]:
         names = "accept_index", "header_start", "header_stop"
-        ranges = zip(*(self.contributions[name][rows].tolist() for name in names), strict=True)
-        parts = [self.header_blocks[index][start:stop] for index, start, stop in ranges]
-        prefix = _MESSAGEPACK_ARRAY_32 + len(rows).to_bytes(4)
-        return decode(b"".join([prefix, *parts]), list[item_type])
+        return [self.contributions[name][rows] for name in names]
 
     def add_participant(self, index: ParticipantIndex) -> int:
         row = self.participant_rows[index] = len(self.participant_rows)

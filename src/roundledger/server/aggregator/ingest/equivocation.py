@@ -7,8 +7,10 @@ accepted.
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from operator import attrgetter
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
@@ -40,6 +42,8 @@ FILE_NAME = "headers.segment"
 # Slots that an executor may fill in a non-final round do not count: the ledger bounds those.
 MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
+# Other tasks run after this many headers of a file or of an abandoned round.
+HEADERS_PER_ITERATION = 1024
 # During an outage of the peers, the unsettled headers' signatures are verified at most this often.
 VERIFICATION_INTERVAL_MS = 5_000
 
@@ -73,6 +77,8 @@ class EquivocationDetector:
         self._headers: dict[int, dict[_Key, SignedHeader]] = {}
         # Those that have yet to be compared with the up-to-date ledger and forwarded.
         self._unsettled: dict[SignedHeader, None] = {}
+        # For each abandoned round: the batches of its headers that have yet to be added.
+        self._abandoned_batches: deque[Iterator[list[SignedHeader]]] = deque()
         # By executor index and slot, because a pardon exempts only some of an executor's slots.
         self._proofs: dict[tuple[int, Slot], EquivocationProof] = {}
         self._proof_retries: RetrySchedule[tuple[int, Slot]] = RetrySchedule(settings)
@@ -80,15 +86,22 @@ class EquivocationDetector:
 
     async def recover(self) -> None:
         """Load the stored headers. The ledger must be current."""
-        for kept in await self._log.recover():
+        for count, kept in enumerate(await self._log.recover(), 1):
             self.add_headers([kept.header], is_settled=kept.is_settled)
+            if count % HEADERS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
         self._keep_abandoned_headers()
         self._follow_group()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._log.run())
-            for reconcile in (self._log.flush, self._settle_headers, self._propose_proofs):
+            for reconcile in (
+                self._add_abandoned_batches,
+                self._log.flush,
+                self._settle_headers,
+                self._propose_proofs,
+            ):
                 tasks.create_task(self._changes.run_reconciler(reconcile, self._retry_interval_ms))
 
     def count_headers(self) -> int:
@@ -176,8 +189,19 @@ class EquivocationDetector:
             self._epoch = state.epoch
             for round_ in state.rounds.values():
                 if round_.phase is Phase.ABANDONED:
-                    headers = round_.list_signed_headers()
-                    self.add_headers(headers, is_settled=True)
+                    batches = state.table.iterate_header_batches(
+                        round_.list_rows(), HEADERS_PER_ITERATION
+                    )
+                    self._abandoned_batches.append(batches)
+                    self._changes.notify()
+
+    async def _add_abandoned_batches(self) -> None:
+        while self._abandoned_batches:
+            for batch in self._abandoned_batches.popleft():
+                # The state no longer has the headers of a round that has become final meanwhile.
+                is_final = batch[0].body.slot.round_number <= self._ledger.state.final_round
+                self.add_headers(batch, is_settled=not is_final)
+                await asyncio.sleep(0)
 
     def _is_fillable(self, header: Header) -> bool:
         state, slot = self._ledger.state, header.slot
@@ -289,12 +313,14 @@ class EquivocationDetector:
         }
 
     async def _settle_headers(self) -> None:
-        # In this order, each final round is fetched once.
-        while headers := sorted(self._unsettled, key=lambda signed: signed.body.slot.round_number):
+        # In this order, each final round and each abandoned base is fetched once.
+        get_base = attrgetter("body.slot.round_number", "body.slot.base_digest")
+        while headers := sorted(self._unsettled, key=get_base):
             await self._ledger.synchronize()
             failed: list[SignedHeader] = []
             for start in range(0, len(headers), MAX_FORWARDED_HEADERS):
                 failed += await self._settle_batch(headers[start : start + MAX_FORWARDED_HEADERS])
+                await asyncio.sleep(0)
             await self._log.discard_stale_records(len(headers) - len(failed), self.count_headers())
             if failed:
                 await self._drop_damaged_headers(failed)

@@ -161,16 +161,18 @@ class PendingUpdates:
         state, command = self._ledger.state, outcome.command
         if isinstance(command, _NEUTRAL_COMMANDS):
             return
-        # Without substitutes, no other executor's header is admissible for an accepted slot.
-        has_substitutes = any(round_.substitutions for round_ in state.open_rounds)
-        if has_substitutes or not isinstance(command, commands.Accept):
+        if not isinstance(command, commands.Accept):
             self._unjudged.update(self.updates)
             return
         for signed in command.headers:
-            key = signed.body.slot, signed.body.executor_index
-            if pending := self.updates.get(key):
-                is_accepted = state.find_contribution(pending.header.body)
-                if is_accepted and pending.log_index <= state.log_index:
-                    self._resolve_update(key)
-                else:
-                    self._unjudged[key] = pending
+            slot = signed.body.slot
+            round_ = state.rounds.get(slot.round_number)
+            # No other executor's header was admissible for the slot.
+            substitutes = round_.substitutions.get(slot.host_index, ()) if round_ else ()
+            for executor_index in (slot.host_index, *substitutes):
+                if pending := self.updates.get(key := (slot, executor_index)):
+                    is_accepted = state.find_contribution(pending.header.body)
+                    if is_accepted and pending.log_index <= state.log_index:
+                        self._resolve_update(key)
+                    else:
+                        self._unjudged[key] = pending
