@@ -10,6 +10,7 @@ excess, so the budget admitted one body per second at any cost. The JSON budget 
 
 - `body_items.count_items` scans a body before it is decoded, and allocates nothing. It refuses more than 2,097,152 values, and more arrays and maps than 4,608 plus one per 8 bytes, or 262,144.
 - `TimeBudget` keeps an address's excess for the next windows, and counts only that address's half against the others.
+- A body with over 1,024 values also counts 64 bytes for each against the memory for bodies. A refused request can wait 20 s for its reply, and would otherwise hold about twenty times what was counted.
 - A body with at most 1,024 values, as every upload, does not use the budget. So no stranger's bodies delay it, and a garbage collection during its decoding creates no debt.
 
 **Rejected.** A `max_length` on each list: nested lists multiply, most belong to stored records that must keep opening, and every new list would need one. A scan in Python would take about as long as the decoding.

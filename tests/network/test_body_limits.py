@@ -27,7 +27,7 @@ from roundledger.protocol.encoding import MEBIBYTE, Message, encode
 from roundledger.protocol.replies import InvalidRequestError, TooLargeError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from tests.fuzzing.mutations import FUZZ_SETTINGS
-from tests.network.support import ECHO, Echo, EchoService, start_http
+from tests.network.support import ECHO, Echo, EchoService, build_credential, start_http, wait_until
 
 
 class Numbers(Message, frozen=True):
@@ -54,6 +54,31 @@ def test_address_that_has_used_its_decoding_time_is_refused_only_large_bodies(mo
     # Each decoding takes 60 ms, and the second never ends.
     monkeypatch.setattr(http_server.time, "thread_time", itertools.count(step=0.06).__next__)
     monkeypatch.setattr(ClientLimits, "run", lambda _: asyncio.Event().wait())
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(("credential", "expected_count"), [(None, 1), (build_credential(0), 2)])
+def test_decoded_values_count_against_the_memory_for_bodies(credential, expected_count):
+    async def scenario():
+        service, waiting_requests = EchoService(), []
+
+        async def hold_request(request):
+            waiting_requests.append(request)
+            await service.gate.wait()
+            return Empty()
+
+        service.bind(SEND_NUMBERS, hold_request)
+        options = {"transport_options": {"credential": credential}, "max_small_body_bytes": 10**6}
+        async with start_http(service=service, **options) as fixture:
+            # Each body has 10 kB, and its values count as 640 kB.
+            request = Numbers((0,) * 10_000)
+            tasks = [asyncio.create_task(fixture.call(SEND_NUMBERS, request)) for _ in range(2)]
+            await wait_until(lambda: len(waiting_requests) + sum(x.done() for x in tasks) == 2)
+            assert len(waiting_requests) == expected_count
+            service.gate.set()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            assert fixture.server._limits.small_body_share.used == 0
+
     uvloop.run(scenario())
 
 

@@ -176,7 +176,7 @@ class BodyShare(FairShare):
 
     def has_capacity(self, address: str) -> bool:
         is_first_body = self._is_privileged(address) and address not in self._held
-        if is_first_body and address == self._OWNER_NAME:
+        if is_first_body and address.startswith(self._OWNER_NAME):
             return True
         return (is_first_body or not self.is_nearly_full()) and super().has_capacity(address)
 

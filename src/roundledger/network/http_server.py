@@ -68,6 +68,8 @@ from roundledger.protocol.versions import (
 CACHED_TARGET_COUNT = 512
 # Decoding this many values takes less than 1 ms. An upload has fewer.
 MAX_UNMETERED_ITEM_COUNT = 1024
+# About the size of a short string or a small record, with the reference to it.
+BYTES_PER_DECODED_ITEM = 64
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 _CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
 _VERSION_HEADER_KEY = VERSION_HEADER.lower().encode()
@@ -344,26 +346,44 @@ class HttpServer:
         share, limit_name = limits.upload_share, "max_upload_bytes"
         if body_bytes <= SMALL_BODY_BYTES:
             share, limit_name = limits.small_body_share, "max_small_body_bytes"
-        is_counted = body_bytes > BUFFER_BYTES
-        holder = connection.address
-        if is_counted and not share.try_acquire(holder, body_bytes):
-            holder, timeout_ms = self._identify_sender(connection), limits.settings.stall_timeout_ms
-            if not await share.acquire(holder, body_bytes, timeout_ms=timeout_ms):
+        # The holder and the bytes of each grant of `share`.
+        grants: list[tuple[str, int]] = []
+
+        def reserve_values(byte_count: int) -> None:
+            """It never waits, because the body holds a grant already."""
+            holder = connection.address
+            if (
+                not share.has_capacity(holder)
+                and (name := self._identify_sender(connection)) != holder
+            ):
+                holder = f"{name} decoded"  # The body may hold that key's one reserved grant.
+            if not share.try_acquire(holder, byte_count):
                 raise limits.build_limit_error(connection.address, limit_name)
+            grants.append((holder, byte_count))
+
+        if is_counted := body_bytes > BUFFER_BYTES:
+            if not share.try_acquire(holder := connection.address, body_bytes):
+                holder = self._identify_sender(connection)
+                timeout_ms = limits.settings.stall_timeout_ms
+                if not await share.acquire(holder, body_bytes, timeout_ms=timeout_ms):
+                    raise limits.build_limit_error(connection.address, limit_name)
+            grants.append((holder, body_bytes))
         try:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
             if connection.is_complete and not is_counted:
                 request = decode(connection.take_body(), endpoint.request_type)
             else:
-                request = await self._read_request(connection, body_bytes, endpoint.request_type)
+                request = await self._read_request(
+                    connection, body_bytes, endpoint.request_type, reserve_values
+                )
             page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:
             raise InvalidRequestError(str(error)) from error
         finally:
-            if is_counted:
-                share.release(holder, body_bytes)
+            for grant in grants:
+                share.release(*grant)
         await send_page(connection, page)
 
     def _find_sender_index(self, connection: ClientConnection) -> ParticipantIndex | None:
@@ -375,7 +395,11 @@ class HttpServer:
         return connection.address if index is None else f"{BodyShare.KEY_PREFIX}{index}"
 
     async def _read_request(
-        self, connection: ClientConnection, body_bytes: int, request_type: type[Any]
+        self,
+        connection: ClientConnection,
+        body_bytes: int,
+        request_type: type[Any],
+        reserve_values: Callable[[int], None],
     ) -> Any:
         """A body's size does not bound its cost: millions of tiny values decode slowly."""
         if body_bytes <= BUFFER_BYTES:
@@ -386,7 +410,10 @@ class HttpServer:
         if not scheduler.try_start_turn(address):
             await scheduler.wait_for_turn(address, is_continuation=True)
         item_count = count_items(body) if body_bytes > MAX_UNSCANNED_BYTES else 0
-        if body_bytes <= SMALL_BODY_BYTES or item_count <= MAX_UNMETERED_ITEM_COUNT:
+        if item_count <= MAX_UNMETERED_ITEM_COUNT:
+            return decode(body, request_type)
+        reserve_values(item_count * BYTES_PER_DECODED_ITEM)
+        if body_bytes <= SMALL_BODY_BYTES:
             return decode(body, request_type)
         if not limits.decoding_share.has_capacity(address):
             await limits.wait_for_decoding_time(address)
