@@ -52,7 +52,9 @@ def check_continued_run(tmp_path, key):
     with start_cluster(path) as cluster:
         run_json("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
         url = cluster["node_urls"]["replica-0"]
-        run_json("export", export, "--url", url, "--owner-key", owner_key)
+        arguments = "export", export, "--url", url, "--owner-key", owner_key
+        assert run_command(*arguments).returncode == 5
+        assert run_json(*arguments, "--skip-ancestors")["checks_not_run"] == ["ancestors"]
         model, child_key = tmp_path / "continued-model", ("--owner-key", owner_key)
         refusal = run_command("fetch", url, *child_key, "--output", model)
         assert refusal.returncode == 5 and "--skip-ancestors" in refusal.stderr

@@ -121,6 +121,15 @@ async def check_evidence_against_a_convicted_key(page, url, test_run):
     await page.unroute_all(behavior="ignoreErrors")
 
 
+async def check_evidence_of_a_presumption(page, url, test_run):
+    log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
+    changes = {"header": None, "presumed_count": 5}
+    await edit_replies(page, "**/v1/evidence/*", lambda reply: reply["evidence"].update(changes))
+    await page.goto(f"{url}/#/disputes/{log_index}")
+    await expect(get_section(page, "Cause")).to_contain_text("5 struck contributions")
+    await page.unroute_all(behavior="ignoreErrors")
+
+
 async def check_unaudited_work_of_convicted_keys(page, url, test_run):
     await page.goto(f"{url}/#/")
     section = get_section(page, "Latest checkpoint")
@@ -272,6 +281,7 @@ async def browse_run(path, check_pages):
     "check_pages",
     [
         check_evidence_against_a_convicted_key,
+        check_evidence_of_a_presumption,
         check_unaudited_work_of_convicted_keys,
         check_time_of_a_restored_view,
         check_verdicts_of_related_runs,

@@ -22,7 +22,9 @@ def test_nodes_serve_what_the_release_exported(root, run_name, export_name):
     expected = replay_export(root / export_name)
     with start_cluster(root / run_name) as cluster:
         url = cluster["node_urls"]["replica-0"]
-        run_json("export", root / "again", "--url", url, *key_option)
+        # Copied replicas serve only reads, and the other run is off.
+        options = "--skip-freshness", "--skip-ancestors"
+        run_json("export", root / "again", "--url", url, *key_option, *options)
     report = replay_export(root / "again")
     assert report.final_checkpoint_digest == expected.final_checkpoint_digest
 

@@ -10,6 +10,7 @@ from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.loadtest.paced_referee import pace_referee
 from roundledger.planning.incidents import find_incident_blocker
 from roundledger.protocol import entries
+from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Finding
 from roundledger.protocol.manifest import MILLION, PolicyV2
@@ -100,6 +101,22 @@ def test_slow_referee_has_struck_work_recomputed_and_the_result_replays(tmp_path
     assert min(taint.first_round for taint in state.taints) < FIRST_FAULTY_ROUND
     report = replay_export(tmp_path, incident.cluster.run.manifest.owner_key)
     assert report.final_rounds == state.last_round
+
+
+def test_each_rollback_has_its_evidence():
+    incident = Incident(faulty_count=4, check_rounds=1)
+
+    async def run_scenario():
+        state = await incident.run_scenario(WRONG_VALUE)
+        session = incident.cluster.create_session("user")
+        requests = (EvidenceRead(item.log_index) for item in state.rollbacks)
+        return [(await session.call_replica(GET_EVIDENCE, item)).evidence for item in requests]
+
+    summaries = incident.cluster.loop.run(run_scenario())
+    assert {(bool(item.header), bool(item.presumed_count)) for item in summaries} == {
+        (True, False),
+        (False, True),
+    }
 
 
 def test_idle_referee_judges_presumed_work_after_its_round_is_final(tmp_path):

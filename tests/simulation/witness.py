@@ -9,7 +9,7 @@ from roundledger.client.duties.context import RunResources
 from roundledger.concurrency import retry_until_success
 from roundledger.protocol.api.stripes import GET_OPTIMIZER
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
-from roundledger.protocol.rpc import Service
+from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.protocol.witnessing import GET_COSIGNATURE, CosignatureRead, WitnessKey
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
@@ -71,7 +71,11 @@ class SimulatedWitness:
             sampler = Sampler(resources, self.sample_count, cluster.create_random(), self.counts)
         self.watcher = Watcher(cluster.run, self.disk, self.settings, self.counts, sampler)
         await retry_until_success(self.watcher.load_progress, StorageError, RETRY_DELAY_MS)
-        follow = partial(follow_ledger, self.watcher, session, on_progress)
+
+        async def fetch_referee_names():
+            return NodeRole.REFEREE.select_names(cluster.node_names)
+
+        follow = partial(follow_ledger, self.watcher, session, on_progress, fetch_referee_names)
         await retry_until_success(follow, UnavailableError, RETRY_DELAY_MS)
 
     async def fetch_digest(self, cluster, round_number):

@@ -322,3 +322,12 @@ def test_weights_file_alone_lists_the_other_files_as_not_checked(finished_run, t
     assert "companion_files" in verify_file(tmp_path, finished_run.owner_key).checks_run
     findings = verify_file(tmp_path / "model.safetensors", finished_run.owner_key)
     assert "companion_files" in findings.checks_not_run
+
+
+def test_additions_and_a_missing_card_are_listed_as_not_checked(finished_run, tmp_path):
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(1))
+    plain = set(verify_file(tmp_path, finished_run.owner_key).checks_not_run)
+    (tmp_path / "eval_results.json").write_text("{}")
+    (tmp_path / "README.md").unlink()
+    not_run = set(verify_file(tmp_path, finished_run.owner_key).checks_not_run)
+    assert not_run - plain == {"additions", "model_card"}

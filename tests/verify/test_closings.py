@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.api.related_runs import GET_CLOSINGS
 from roundledger.protocol.certificates import Cosignature
+from roundledger.protocol.closing import ClosingReason
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
@@ -204,8 +205,8 @@ def test_url_that_now_serves_the_successor_supplies_the_statement(
     finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(2))
     findings, closing = verify_file(tmp_path, finished_run.owner_key), close_run(fake_round=2)
 
-    def refresh(session, _):
-        return refresh_from_successor(session, findings)
+    def refresh(session, run):
+        return refresh_from_successor(session, run, findings)
 
     def add_closing(endpoint, request, reply):
         return replace(reply, closings=(closing,)) if endpoint is GET_CLOSINGS else reply
@@ -213,3 +214,43 @@ def test_url_that_now_serves_the_successor_supplies_the_statement(
     with pytest.raises(UnavailableError, match="no closing statement"):
         successor.query_cluster(refresh)
     assert successor.query_mirror(add_closing, refresh).has_advisory
+
+
+def test_successor_supplies_the_statement_of_an_earlier_ancestor(successor, close_run, tmp_path):
+    """The run in the middle was restored, and its retired parent has no servers."""
+    successor.query_cluster(fetch_checkpoint, tmp_path, Selection(skip_ancestors=True))
+    findings = verify_file(tmp_path, successor.owner_key)
+    own = sign_closing(successor.cluster.keyed_run, findings.certificate.finalization)
+
+    def add_closings(endpoint, request, reply):
+        return replace(reply, closings=(own, close_run())) if endpoint is GET_CLOSINGS else reply
+
+    assert findings.ancestry.unchecked
+    current = successor.query_mirror(add_closings, refresh_from_successor, findings)
+    assert current.ancestry.unchecked is None
+
+
+def test_verify_refuses_the_statement_of_another_run(successor, finished_run, tmp_path):
+    model, closing_path = tmp_path / "model", tmp_path / "closing.bin"
+    finished_run.query_cluster(fetch_checkpoint, model, Selection(2))
+    last = successor.query_cluster(fetch_verified_certificate).finalization
+    write_closing_file(closing_path, sign_closing(successor.cluster.keyed_run, last))
+    options = "--owner-key", finished_run.owner_key.hex(), "--closing", closing_path
+    result = run_command("verify", model, *options)
+    assert result.returncode == 1 and "does not apply" in result.stderr
+
+
+def test_replay_reads_the_statement_of_its_checkpoint(finished_run, close_run, tmp_path):
+    selection = select_with(close_run(fake_round=1), round_number=2, allow_advisory=True)
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
+    arguments = "replay", finished_run.early_export, "--threads", 1
+    assert run_command(*arguments, "--checkpoint", tmp_path).returncode == 3
+
+
+def test_fetch_of_a_restored_run_needs_its_successor(finished_run, close_run, tmp_path):
+    selection = select_with(close_run(reason=ClosingReason.RESTORED), round_number=2)
+    with pytest.raises(UnavailableError, match="the run was restored"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
+    selection = dataclasses.replace(selection, skip_freshness=True)
+    fetched = finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
+    assert fetched.checks_not_run == ("newer_advisories",)

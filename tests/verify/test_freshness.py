@@ -5,19 +5,26 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.protocol.api.attestations import GET_ATTESTATION
+from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_CONVICTION, GET_CREDIT
 from roundledger.protocol.api.reads import GET_CERTIFICATE
+from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.verify.checkpoints.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
-from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
+from roundledger.verify.downloads import (
+    fetch_conviction_evidence,
+    fetch_verified_certificate,
+    refresh_certificate,
+)
+from roundledger.verify.evidence import findings as findings_module
 from roundledger.verify.evidence.certificates import VerifiedCertificate, check_succession
-from roundledger.verify.evidence.findings import verify_file
+from roundledger.verify.evidence.findings import refresh_findings, verify_evidence, verify_file
 from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import create_cluster, start_auditors
+from tests.verify.conftest import EQUIVOCATOR
 
 
 def refresh_known(session, run, known):
@@ -137,3 +144,32 @@ def test_minority_cannot_attest_its_cached_certificate():
             await refresh_certificate(session, known)
 
     cluster.loop.run(play_scenario())
+
+
+def test_old_replies_refute_no_conviction_and_prove_no_credit(finished_run):
+    evidence = finished_run.query_cluster(fetch_conviction_evidence, EQUIVOCATOR)
+    findings, keyed_run = (
+        verify_evidence(evidence, finished_run.owner_key),
+        finished_run.cluster.keyed_run,
+    )
+
+    def repeat_old_reply(endpoint, request, reply):
+        if endpoint is GET_CONVICTION:
+            raise NotFoundError("it is not convicted")
+        if endpoint is not GET_CREDIT:
+            return reply
+        notice = replace(reply.notice.body, is_convicted=False, final_round=1)
+        cosignatures = tuple(
+            Cosignature(index, key.sign(keyed_run.run.run_id, notice).signature)
+            for index, key in enumerate(keyed_run.replica_keys)
+        )
+        return replace(reply, notice=Cosigned(notice, cosignatures))
+
+    with pytest.raises(UnavailableError, match="its answer can be old"):
+        finished_run.query_mirror(
+            repeat_old_reply, lambda session, _: refresh_findings(session, findings)
+        )
+    with pytest.raises(UnavailableError, match="credit as of round 1"):
+        finished_run.query_mirror(
+            repeat_old_reply, findings_module.fetch_current_credit, EQUIVOCATOR
+        )

@@ -1,6 +1,7 @@
 """`watch`, and witnesses in `fetch` and `verify`, on real processes."""
 
 import asyncio
+import copy
 import filecmp
 import shutil
 import time
@@ -12,7 +13,10 @@ from urllib.request import urlopen
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from roundledger.client.duties.context import RunResources
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation
+from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.setup.creation import create_run
 from roundledger.owner.setup.settings import (
     ClusterSettings,
@@ -20,7 +24,11 @@ from roundledger.owner.setup.settings import (
     RunSettings,
     TrainingSettings,
 )
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.witnessing import GET_COSIGNATURE, CosignatureReply
+from roundledger.verify.watch import supervisor
+from roundledger.verify.watch.watcher import Depth, WatchSettings
 from tests.cluster.support import start_test_run
 from tests.owner.test_restore import TEXT, create_synthetic_run, pause_after_round
 from tests.support.commands import (
@@ -145,6 +153,90 @@ def test_round_without_a_majority_is_not_fetched(witnessed, tmp_path):
     assert report["round_number"] == witnessed.last_round
 
 
+def test_fetch_steps_back_for_each_list_of_witnesses(witnessed, tmp_path):
+    """The user's witness lags by less than the owner's majority."""
+    current, call, last_round = (
+        witnessed.witnesses[0],
+        HttpTransport.call,
+        witnessed.lagging_round + 1,
+    )
+
+    async def hide_later_rounds(transport, name, endpoint, request, *, timeout_ms):
+        reply = await call(transport, name, endpoint, request, timeout_ms=timeout_ms)
+        if endpoint is GET_COSIGNATURE and request.round_number > last_round:
+            return CosignatureReply(None, min(reply.last_round, last_round))
+        return reply
+
+    options = "--owner-witnesses", *list_witness_options(current), "--output", tmp_path
+    with patch.object(HttpTransport, "call", hide_later_rounds):
+        report = run_json("fetch", *witnessed.options, *options)
+    assert report["round_number"] == witnessed.lagging_round
+
+
+def test_witness_of_both_lists_is_asked_at_the_given_url(witnessed, tmp_path):
+    moved = copy.copy(witnessed.witnesses[2])
+    moved.address = f"127.0.0.1:{find_free_ports()}"
+    options = "--owner-witnesses", "--witness", f"{moved.key}@http://{moved.address}"
+    run_id = run_json("status", witnessed.path)["run_id"]
+    with moved.start(witnessed.options, "--samples", 0):
+        moved.wait_for_round(run_id, witnessed.last_round)
+        report = run_json("fetch", *witnessed.options, *options, "--output", tmp_path)
+    assert report["round_number"] == witnessed.last_round
+
+
+def test_once_samples_every_round_or_fails(witnessed, tmp_path):
+    arguments = "watch", *witnessed.options, "--once", "--round", 0, "--state-directory"
+    finalization = run_json("fetch", *witnessed.options, "--output", tmp_path / "model")[
+        "finalization"
+    ]
+    with patch.object(RunResources, "load_inputs", side_effect=NotFoundError("withheld")):
+        assert run_command(*arguments, tmp_path / "state").returncode == 5
+    report = run_json(*arguments, tmp_path / "state")
+    assert report["samples"] == finalization["lineage_contribution_count"] > 4
+    with patch.object(supervisor, "plan_memory", side_effect=ConfigurationError("no memory")):
+        assert run_command(*arguments, tmp_path / "first").returncode == 0
+        assert run_command(*arguments, tmp_path / "second", "--samples", 1).returncode == 5
+
+
+def test_fake_is_reported_to_the_present_referees(tmp_path):
+    path = tmp_path / "run"
+    owner_key = create_synthetic_run(path, first_port=find_free_ports()).run.manifest.owner_key
+    settings = supervisor.SupervisorSettings(WatchSettings(Depth.LEDGER))
+    watching = supervisor.Supervisor(list_reader_options(path)[0], owner_key, tmp_path, settings)
+
+    async def wait_for_count(name):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while not watching.counts[name]:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+
+    def replace_referee(stack):
+        run_json("amend", "add-referee", path)
+        stack.enter_context(start_command(tmp_path / "log", "node", path / "nodes/referee-1"))
+        run_json("amend", "remove-referee", path, "referee-0")
+
+    async def call_without_first_referee(transport, name, *arguments, **options):
+        if name == "referee-0":
+            raise UnavailableError("its machine is gone")
+        return await call(transport, name, *arguments, **options)
+
+    async def run_scenario(stack):
+        async with TaskScope() as scope:
+            scope.create_task(watching.run())
+            await wait_for_count("samples")
+            await asyncio.to_thread(replace_referee, stack)
+            # To this watcher, every further contribution is a fake.
+            with (
+                patch("roundledger.verify.watch.sampler.get_claimed_result"),
+                patch.object(HttpTransport, "call", call_without_first_referee),
+            ):
+                await wait_for_count("fake_reports")
+
+    call = HttpTransport.call
+    with start_nodes(path), start_volunteer(path, "host"), ExitStack() as stack:
+        asyncio.run(run_scenario(stack))
+    assert watching.counts["fakes"]
+
+
 def test_watch_starts_from_a_fetched_checkpoint_and_resumes(witnessed, tmp_path):
     run_json("fetch", *witnessed.options, "--round", 2, "--output", tmp_path / "checkpoint")
     arguments = "watch", *witnessed.options, "--once", "--state-directory", tmp_path / "state"
@@ -178,12 +270,12 @@ def test_witness_refuses_an_older_copy_of_its_directory(witnessed, tmp_path):
 
 
 def test_plain_watcher_does_not_renew_the_stamp_of_a_copy(witnessed, tmp_path):
-    directory, copy = WitnessProcess(tmp_path / "witness").directory, tmp_path / "copy"
+    directory, backup = WitnessProcess(tmp_path / "witness").directory, tmp_path / "backup"
     arguments = "watch", *witnessed.options, "--once", "--samples", 0, "--state-directory"
     assert run_json(*arguments, directory, "--witness")["cosignatures"]
-    shutil.copytree(directory, copy)
-    report = run_json(*arguments, copy)
-    assert "is a copy" in run_failing(*arguments, copy, "--witness")
+    shutil.copytree(directory, backup)
+    report = run_json(*arguments, backup)
+    assert "is a copy" in run_failing(*arguments, backup, "--witness")
     assert not report["cosignatures"]
 
 

@@ -12,7 +12,7 @@ from roundledger.harness.behaviors import CorruptOperation
 from roundledger.ledger.state import create_state, encode_state
 from roundledger.protocol.api.attestations import LedgerNoticeRead
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
-from roundledger.protocol.api.reads import READ_ENTRIES
+from roundledger.protocol.api.reads import GET_CERTIFICATE, READ_ENTRIES
 from roundledger.protocol.api.stripes import GET_UPDATES, ByteRange
 from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
 from roundledger.protocol.checkpoints import build_checkpoint
@@ -20,6 +20,7 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.protocol.orders import Order, Reinstate
+from roundledger.protocol.replies import UnavailableError
 from roundledger.server.referee import fake_reports
 from roundledger.verify.downloads import fetch_cosigned_notice
 from roundledger.verify.evidence.findings import verify_evidence
@@ -31,6 +32,7 @@ from roundledger.verify.watch.tensor_check import TensorCheck, WrongResultError
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors, wait_for_completion
 from tests.ledger.script import SAMPLE_ONLY
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import wait_until
 from tests.simulation.patching import replace_attribute
 from tests.simulation.witness import SimulatedWitness, serve_optimizer_states
@@ -201,6 +203,142 @@ def test_lying_minority_causes_no_accusation(lie):
 
     cluster.loop.run(run_scenario())
     assert edit_counts[lie] and witness.counts["checked_sums"] == 4
+
+
+def create_watcher(cluster, counts, **settings):
+    """Return a watcher from round 0 on, and its downloader."""
+    session = cluster.create_session("watcher")
+    session.retry_timeout_ms = 3_000
+    settings = watcher_module.WatchSettings(start_round=0, **settings)
+    watcher = watcher_module.Watcher(cluster.run, MemoryDisk(0), settings, counts)
+    return watcher, Downloader(session, cluster.run.manifest)
+
+
+@pytest.mark.parametrize("wrong_index", range(3))
+@pytest.mark.parametrize("endpoint", [READ_ENTRIES, GET_UPDATES, GET_CERTIFICATE])
+def test_one_wrong_server_fails_no_attempt(endpoint, wrong_index):
+    cluster, counts = build_cluster(), Counter()
+
+    def edit_message(source, target, sent_endpoint, message_type, data):
+        if (target, sent_endpoint, source[-1]) != ("watcher", endpoint, str(wrong_index)):
+            return data
+        message = decode(data, message_type)
+        if endpoint is READ_ENTRIES:
+            return encode(replace(message, entries=(b"\xc1", *message.entries[1:])))
+        if endpoint is GET_CERTIFICATE:
+            return encode(
+                replace(message, certificate=replace(message.certificate, cosignatures=()))
+            )
+        return encode(ByteRange(memoryview(bytes(len(message.data))), message.total_bytes))
+
+    async def run_scenario():
+        start_run(cluster)
+        await wait_for_completion(cluster)
+        cluster.network.message_editors.append(edit_message)
+        watcher, downloader = create_watcher(cluster, counts)
+        assert await watcher.advance(downloader)
+
+    cluster.loop.run(run_scenario())
+    assert counts["checked_sums"] == 4
+
+
+def test_withheld_entries_are_not_the_end_of_the_ledger():
+    cluster = build_cluster()
+
+    def withhold_entries(source, target, endpoint, message_type, data):
+        if (target, endpoint) != ("watcher", READ_ENTRIES):
+            return data
+        return encode(replace(decode(data, message_type), entries=()))
+
+    async def run_scenario():
+        start_run(cluster)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        watcher, downloader = create_watcher(cluster, Counter())
+        assert await watcher.advance(downloader)
+        await wait_for_completion(cluster)
+        cluster.network.message_editors.append(withhold_entries)
+        await watcher.advance(downloader)
+
+    with pytest.raises(UnavailableError, match="no replica sent the signed entries"):
+        cluster.loop.run(run_scenario())
+
+
+def test_once_ends_where_the_ledger_ended_at_its_start():
+    cluster, counts = build_cluster(last_round=None), Counter()
+
+    async def run_scenario():
+        start_run(cluster)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        watcher, downloader = create_watcher(cluster, counts, is_once=True)
+        assert await watcher.advance(downloader)
+        log_index = watcher.state.log_index
+        await cluster.wait_for_state(lambda state: state.final_round > watcher.checked_round)
+        assert await watcher.advance(downloader) and watcher.state.log_index == log_index
+
+    cluster.loop.run(run_scenario())
+
+
+def test_failed_request_for_a_certificate_counts_no_check_twice():
+    cluster, counts = build_cluster(), Counter()
+
+    def damage_certificate(source, target, endpoint, message_type, data):
+        if (target, endpoint) != ("watcher", GET_CERTIFICATE):
+            return data
+        message = decode(data, message_type)
+        return encode(replace(message, certificate=replace(message.certificate, cosignatures=())))
+
+    async def run_scenario():
+        start_run(cluster)
+        await wait_for_completion(cluster)
+        cluster.network.message_editors.append(damage_certificate)
+        watcher, downloader = create_watcher(cluster, counts)
+        for _ in range(2):
+            with pytest.raises((UnavailableError, VerificationError)):
+                await watcher.advance(downloader)
+        cluster.network.message_editors.clear()
+        await watcher.advance(downloader)
+
+    cluster.loop.run(run_scenario())
+    assert {count for name, count in counts.items() if name.startswith("checked_")} == {4}
+
+
+def test_found_fake_is_reported_after_a_restart_without_samples():
+    cluster = build_cluster(last_round=3, audit=NO_AUDITS, window_ms=4 * ROUND_MS)
+    witness = SimulatedWitness(sample_count=2)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1, behaviors=[CorruptOperation(first_round=2)])
+        assert not (await wait_for_completion(cluster)).convictions
+        cluster.kill_process("referee-0")
+        witness.start(cluster)
+        await wait_until(lambda: witness.counts["fakes"])
+        await asyncio.sleep(ROUND_MS / 1000)
+        witness.cut_power()
+        witness.sample_count = 0
+        cluster.start_node("referee-0")
+        witness.start(cluster)
+        await cluster.wait_for_state(lambda state: state.advisories)
+        await wait_until(lambda: witness.watcher.warnings and not witness.watcher.fakes.headers)
+
+    cluster.loop.run(run_scenario())
+
+
+def test_late_watcher_samples_every_round_and_no_struck_work():
+    cluster, witness = build_cluster(last_round=12), SimulatedWitness(sample_count=3)
+
+    async def run_scenario():
+        start_run(cluster)
+        cluster.start_participant(2, behaviors=[CorruptOperation(first_round=2)])
+        assert (await wait_for_completion(cluster)).rollbacks
+        count = cluster.observer.final_rounds[-1].lineage_contribution_count
+        witness.start(cluster)
+        await wait_until(lambda: witness.counts["samples"] >= count)
+        await wait_until(lambda: witness.watcher.sampler.is_idle)
+
+    cluster.loop.run(run_scenario())
+    assert not witness.counts["fakes"] and not witness.watcher.has_advisory
 
 
 @pytest.mark.parametrize(("forked_round_count", "is_upgraded"), [(1, False), (5, True)])

@@ -13,14 +13,16 @@ from roundledger.cli.downstream import (
     ClosingsOption,
     OwnerKeyOption,
     OwnerWitnessesOption,
+    SkipAncestorsOption,
+    SkipFreshnessOption,
     UrlArgument,
     WitnessesOption,
     check_encodable,
-    exit_on_fork,
     parse_ancestor_sources,
     query_run,
     show_progress,
 )
+from roundledger.cli.exit_statuses import exit_with_result, format_failures
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
 
@@ -49,13 +51,8 @@ def download_checkpoint(
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
     closing_paths: ClosingsOption = None,
-    skip_ancestors: Annotated[
-        bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
-    ] = False,
-    skip_freshness: Annotated[
-        bool,
-        typer.Option("--skip-freshness", help="Accept a certificate that may be outdated."),
-    ] = False,
+    skip_ancestors: SkipAncestorsOption = False,
+    skip_freshness: SkipFreshnessOption = False,
     adds_bfloat16: Annotated[
         bool, typer.Option("--bfloat16", help="Also write the weights rounded to bfloat16.")
     ] = False,
@@ -98,6 +95,7 @@ def download_checkpoint(
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
     finalization = loaded.certificate.finalization if loaded.certificate else None
     attestation = loaded.certificate.attestation if loaded.certificate else None
+    failures = loaded.ancestry.list_failures(allows_silence=skip_ancestors)
     report = {
         "directory": str(output),
         "run_id": loaded.run.run_id,
@@ -110,7 +108,7 @@ def download_checkpoint(
         "ancestors": loaded.ancestry.get_finalizations(),
         "successor_urls": loaded.certificate.successor_urls if loaded.certificate else (),
         "checks_not_run": loaded.checks_not_run,
-        **({"error": str(loaded.ancestry.fork)} if loaded.ancestry.fork else {}),
+        **format_failures(failures),
     }
     print_report(
         report,
@@ -124,7 +122,7 @@ def download_checkpoint(
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,
     )
-    exit_on_fork(loaded.ancestry)
+    exit_with_result(failures)
 
 
 def sample_text(

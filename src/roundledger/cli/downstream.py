@@ -10,12 +10,12 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from roundledger.cli.options import parse_owner_key
-from roundledger.cli.output import ExitStatus, create_retry_printer, print_error
+from roundledger.cli.output import create_retry_printer
 
 if TYPE_CHECKING:
     from roundledger.client.calls.session import Session
     from roundledger.protocol.manifest import Run
-    from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry
+    from roundledger.verify.evidence.ancestry import AncestorSources
     from roundledger.verify.reporting import ProgressCallback
 
 T = TypeVar("T")
@@ -36,6 +36,12 @@ AncestorKeysOption = Annotated[
 ClosingsOption = Annotated[
     list[Path] | None,
     typer.Option("--closing", help="The owner's closing statement of a finished run. Repeatable."),
+]
+SkipAncestorsOption = Annotated[
+    bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
+]
+SkipFreshnessOption = Annotated[
+    bool, typer.Option("--skip-freshness", help="Accept a certificate that may be outdated.")
 ]
 WitnessesOption = Annotated[
     list[str] | None,
@@ -71,13 +77,6 @@ def parse_ancestor_sources(
     closings = list(map(read_closing_file, closing_paths or ()))
     urls = list(map(normalize_url, urls or ()))
     return AncestorSources(urls, owner_keys, allows_fork, closings=closings)
-
-
-def exit_on_fork(ancestry: Ancestry) -> None:
-    """Call it after the report, because the command's files are complete."""
-    if ancestry.fork:
-        print_error(ancestry.fork, as_json=False)
-        raise typer.Exit(ExitStatus.FORK)
 
 
 def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:

@@ -11,16 +11,19 @@ import typer
 from roundledger.cli.downstream import (
     AncestorKeysOption,
     AncestorUrlsOption,
+    ClosingsOption,
     OptionalOwnerKeyOption,
     OwnerKeyOption,
+    SkipAncestorsOption,
+    SkipFreshnessOption,
     check_encodable,
-    exit_on_fork,
     parse_ancestor_sources,
     query_run,
     show_progress,
 )
+from roundledger.cli.exit_statuses import exit_with_result, format_failures
 from roundledger.cli.options import JsonOption, parse_owner_key
-from roundledger.cli.output import ExitStatus, print_report
+from roundledger.cli.output import print_report
 from roundledger.network.runtime import count_usable_cores
 
 if TYPE_CHECKING:
@@ -41,26 +44,43 @@ def download_export(
     ] = None,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
+    closing_paths: ClosingsOption = None,
+    skip_ancestors: SkipAncestorsOption = False,
+    skip_freshness: SkipFreshnessOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Download all that `replay` needs. Run it again to resume, repair or extend the export.
 
-    The exit status is 3 if the export is complete, but its round has an advisory or is withdrawn.
+    The export is also complete with exit status 3, if its round has an advisory or is withdrawn.
+    The status is 5 if the replicas or an earlier run do not confirm that it has none.
     """
-    from roundledger.verify.checkpoints.model_card import describe_ancestry, describe_audits
+    from roundledger.verify.checkpoints.model_card import (
+        describe_ancestry,
+        describe_audits,
+        describe_ending,
+    )
+    from roundledger.verify.evidence.closings import add_closing, check_closing_keys
     from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS
     from roundledger.verify.exporting.export import export_run
 
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, closing_paths, allows_fork=True)
     with show_progress("Exporting rounds") as report_progress:
         export = partial(
             export_run,
             root=directory,
             round_number=round_number,
             report_progress=report_progress,
-            ancestors=parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True),
+            ancestors=sources,
         )
-        certificate = query_run(url, owner_key, export)
-    finalization, ancestry = certificate.finalization, certificate.ancestry
+        exported = query_run(url, owner_key, export)
+    certificate = add_closing(exported, sources.closings)
+    check_closing_keys(certificate, is_stored=False)
+    finalization = certificate.finalization
+    ancestry = exported.ancestry.add_logged(certificate.list_logged_ancestors())
+    failures = [
+        *certificate.list_failures(allows_silence=skip_freshness),
+        *ancestry.list_failures(allows_silence=skip_ancestors),
+    ]
     checks_not_run = certificate.list_unanswered_checks() + ancestry.list_unanswered_checks()
     report = {
         "directory": str(directory),
@@ -70,7 +90,7 @@ def download_export(
         "finalization": finalization,
         "ancestors": ancestry.get_finalizations(),
         "checks_not_run": checks_not_run,
-        **({"error": str(ancestry.fork)} if ancestry.fork else {}),
+        **format_failures(failures),
     }
     print_report(
         report,
@@ -78,12 +98,11 @@ def download_export(
         f"Run: {certificate.run.run_id.hex()}",
         *describe_audits(finalization),
         *describe_ancestry(ancestry),
+        *describe_ending(certificate),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in checks_not_run),
         as_json=as_json,
     )
-    exit_on_fork(ancestry)
-    if certificate.has_advisory or ancestry.has_advisory:
-        raise typer.Exit(ExitStatus.ADVISORY)
+    exit_with_result(failures, has_advisory=certificate.has_advisory or ancestry.has_advisory)
 
 
 def replay_directory(
@@ -105,7 +124,8 @@ def replay_directory(
 ) -> None:
     """Check an export's ledger and derive every final checkpoint from it. Needs no server.
 
-    The exit status is 1 on any mismatch, and 3 if the ledger is valid but has an advisory.
+    The exit status is 1 on any mismatch, and 3 if the ledger is valid, but the export's round or
+    an earlier one has an advisory or is withdrawn.
     """
     from roundledger.verify.replaying.replay import replay_export
 
@@ -150,9 +170,14 @@ def replay_directory(
     }
     del fields["ancestry"]
     print_report(fields, *lines, as_json=as_json)
-    is_withdrawn = any(item.first_round <= report.final_rounds for item in report.withdrawals)
-    if report.advisories or is_withdrawn or report.fakes or report.ancestry.has_advisory:
-        raise typer.Exit(ExitStatus.ADVISORY)
+    # The export's ledger can go on beyond its round, and later rounds say nothing about it.
+    affected_rounds = [
+        *(item.slot.round_number for item in report.advisories),
+        *(item.first_round for item in report.withdrawals),
+        *(item.round_number for item in report.fakes),
+    ]
+    has_advisory = any(number <= report.final_rounds for number in affected_rounds)
+    exit_with_result([], has_advisory=has_advisory or report.ancestry.has_advisory)
 
 
 def _format_report(report: ReplayReport) -> list[str]:
@@ -192,8 +217,12 @@ def _format_report(report: ReplayReport) -> list[str]:
         ),
         *(
             f"Re-execution differs for host {item.host_index} in round {item.round_number}: it is "
-            "a fake, unless this machine or its plug-in is at fault. The servers pruned that "
-            "round, so its checkpoint was derived from their sum."
+            "a fake, unless this machine or its plug-in is at fault. "
+            + (
+                "That round is later than the export's."
+                if item.round_number > report.final_rounds
+                else "The servers pruned that round, so its checkpoint was derived from their sum."
+            )
             for item in report.fakes
         ),
         *map(describe_advisory, report.advisories),

@@ -120,11 +120,11 @@ def _run_command(name: str, arguments: list[str]) -> None:
         sys.exit(_choose_exit_status(name, error))
 
 
-def _choose_exit_status(command_name: str, error: Exception) -> ExitStatus:
-    from roundledger.protocol.replies import UnavailableError
+def _choose_exit_status(command_name: str, error: Exception) -> int:
+    from roundledger.cli.exit_statuses import select_exit_status
 
-    if isinstance(error, UnavailableError) and command_name in _SECTIONS[_DOWNSTREAM_SECTION]:
-        return ExitStatus.UNAVAILABLE
+    if command_name in _SECTIONS[_DOWNSTREAM_SECTION]:
+        return select_exit_status([error])
     return ExitStatus.FORK if isinstance(error, ForkError) else ExitStatus.FAILURE
 
 

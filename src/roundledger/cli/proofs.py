@@ -14,15 +14,17 @@ from roundledger.cli.downstream import (
     ClosingsOption,
     OwnerKeyOption,
     OwnerWitnessesOption,
+    SkipAncestorsOption,
+    SkipFreshnessOption,
     UrlArgument,
     WitnessesOption,
     check_encodable,
-    exit_on_fork,
     parse_ancestor_sources,
     query_run,
 )
+from roundledger.cli.exit_statuses import exit_with_result, format_failures
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
-from roundledger.cli.output import ExitStatus, print_error, print_report
+from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 if TYPE_CHECKING:
@@ -53,56 +55,67 @@ def check_file(
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
     fork of its ledger, and 5 if no majority of replicas answered --url, or of witnesses cosigned.
     """
-    from roundledger.verify.evidence.closings import check_closing_keys
-    from roundledger.verify.evidence.findings import (
-        CHECK_DESCRIPTIONS,
-        FalseAccusationError,
-        verify_file,
-    )
+    from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS, verify_file
     from roundledger.verify.evidence.witnesses import parse_witness_policy
 
     policy = parse_witness_policy(witnesses or (), owner_witnesses)
-    findings, failure = verify_file(file, parse_owner_key(owner_key)), None
+    findings = verify_file(file, parse_owner_key(owner_key))
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, closing_paths, allows_fork=True)
-    findings = findings.add_closings(sources.closings)
+    findings, failures = findings.add_closings(sources.closings), list[Exception]()
     if url is not None:
         if not (findings.certificate or findings.unattributed):
             raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
-        findings, failure = _ask_replicas(findings, url)
-    if findings.certificate:
-        try:
-            check_closing_keys(findings.certificate, is_stored="ledger" not in findings.checks_run)
-        except RoundledgerError as error:
-            failure = failure or error
+        findings = _ask_replicas(findings, url, failures)
+    _check_closing_keys(findings, failures)
     if (
         findings.certificate
         and (url is not None or ancestor_urls or closing_paths)
         and not skip_ancestors
     ):
-        findings, ancestor_failure = _ask_ancestors(findings, sources)
-        if not isinstance(failure, ForkError):
-            failure = findings.ancestry.fork or failure or ancestor_failure
+        findings = _ask_ancestors(findings, sources)
+        failures += findings.ancestry.list_failures()
+    if url is None:
+        _check_closings_are_used(findings, sources, closing_paths or [])
     if policy:
-        findings, witness_failure = _ask_witnesses(findings, policy, file)
-        failure = (
-            witness_failure
-            if isinstance(witness_failure, ForkError)
-            else failure or witness_failure
-        )
+        findings = _ask_witnesses(findings, policy, file, failures)
     lines = (
         *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
     )
-    fields = {"checks_run": findings.checks_run, **({"error": str(failure)} if failure else {})}
+    fields = {"checks_run": findings.checks_run, **format_failures(failures)}
     _print_findings(findings, fields, lines, as_json)
-    if failure:
-        print_error(failure, as_json=False)
-    if isinstance(failure, ForkError) or findings.kind == "fork":
-        raise typer.Exit(ExitStatus.FORK)
-    if isinstance(failure, FalseAccusationError):
-        raise typer.Exit(ExitStatus.FAILURE)
-    if findings.has_advisory or failure:
-        raise typer.Exit(ExitStatus.ADVISORY if findings.has_advisory else ExitStatus.UNAVAILABLE)
+    if findings.kind == "fork":
+        failures.append(ForkError(f"{file} proves a fork"))
+    exit_with_result(failures, has_advisory=findings.has_advisory)
+
+
+def _check_closing_keys(findings: Findings, failures: list[Exception]) -> None:
+    from roundledger.verify.evidence.closings import check_closing_keys
+
+    try:
+        if findings.certificate:
+            check_closing_keys(findings.certificate, is_stored="ledger" not in findings.checks_run)
+    except RoundledgerError as error:
+        failures.append(error)
+
+
+def _check_closings_are_used(
+    findings: Findings, sources: AncestorSources, paths: list[Path]
+) -> None:
+    """The statements of all runs have one file name, so a wrong one must not pass for the run's."""
+    from roundledger.protocol.manifest import compute_run_id
+
+    own_closings = findings.certificate.closings if findings.certificate else ()
+    if any(item in own_closings for item in sources.closings):
+        return
+    ancestry = findings.ancestry
+    run_ids = [item.run_id for item in (*ancestry.list_statuses(), ancestry.unchecked) if item]
+    for path, closing in zip(paths, sources.closings, strict=True):
+        if (run_id := compute_run_id(closing.body.certificate.manifest.body)) not in run_ids:
+            raise ConfigurationError(
+                f"{path} closes run {run_id.hex()}, and does not apply to this {findings.kind} of "
+                f"run {findings.run.run_id.hex()}"
+            )
 
 
 def _print_findings(
@@ -140,45 +153,47 @@ def _print_findings(
     )
 
 
-def _ask_replicas(findings: Findings, url: str) -> tuple[Findings, RoundledgerError | None]:
-    """Return a server's failure instead of raising it: what the file proves still holds."""
-    from roundledger.verify.evidence.findings import refresh_findings, refresh_from_successor
+def _ask_replicas(findings: Findings, url: str, failures: list[Exception]) -> Findings:
+    """Add a server's failure to `failures` instead of raising it: what the file proves holds."""
+    from roundledger.protocol.replies import UnavailableError
+    from roundledger.verify.evidence.findings import (
+        FalseAccusationError,
+        refresh_findings,
+        refresh_from_successor,
+    )
 
     def ask_run(session: Session, run: Run) -> Awaitable[Findings]:
-        is_own = run.run_id == findings.run.run_id
-        return (refresh_findings if is_own else refresh_from_successor)(session, findings)
+        if run.run_id == findings.run.run_id:
+            return refresh_findings(session, findings)
+        return refresh_from_successor(session, run, findings)
 
-    owner_key = findings.run.manifest.owner_key.hex()
+    message = "the run's successor did not confirm that it has logged no further advisory"
     try:
-        current = query_run(url, owner_key, ask_run)
+        findings = query_run(url, findings.run.manifest.owner_key.hex(), ask_run)
+    except (ForkError, FalseAccusationError) as error:
+        failures.append(error)
+        return findings
     except RoundledgerError as error:
-        is_closed = findings.certificate and findings.certificate.closing
-        return findings, None if is_closed and not isinstance(error, ForkError) else error
-    return current, None
+        message = str(error)
+    if ("newer_advisories" if findings.certificate else "replica_keys") not in findings.checks_run:
+        failures.append(UnavailableError(message))
+    return findings
 
 
-def _ask_ancestors(
-    findings: Findings, sources: AncestorSources
-) -> tuple[Findings, RoundledgerError | None]:
+def _ask_ancestors(findings: Findings, sources: AncestorSources) -> Findings:
     import asyncio
 
     from roundledger.verify.evidence.ancestry import fetch_ancestry
 
-    logged = findings.certificate.list_logged_ancestors() if findings.certificate else ()
-    ancestry = asyncio.run(
-        fetch_ancestry(findings.run.manifest, sources, findings.ancestry, logged)
+    manifest, stored = findings.run.manifest, findings.ancestry
+    return findings.add_ancestry(
+        asyncio.run(fetch_ancestry(manifest, sources, stored, stored.logged))
     )
-    findings = findings.add_ancestry(ancestry)
-    try:
-        ancestry.require_checked()
-    except RoundledgerError as error:
-        return findings, error
-    return findings, None
 
 
 def _ask_witnesses(
-    findings: Findings, policy: WitnessPolicy, path: Path
-) -> tuple[Findings, RoundledgerError | None]:
+    findings: Findings, policy: WitnessPolicy, path: Path, failures: list[Exception]
+) -> Findings:
     import asyncio
 
     from roundledger.verify.evidence.witnesses import UnwitnessedError, fetch_note, read_note
@@ -188,8 +203,9 @@ def _ask_witnesses(
     try:
         asyncio.run(fetch_note(findings.certificate, policy, read_note(path)))
     except (ForkError, UnwitnessedError) as error:
-        return findings, error
-    return findings.add_check("witnesses"), None
+        failures.append(error)
+        return findings
+    return findings.add_check("witnesses")
 
 
 def download_proof(
@@ -211,23 +227,32 @@ def download_proof(
     is_credit: Annotated[bool, typer.Option("--credit", help="Prove the total credit.")] = False,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
+    closing_paths: ClosingsOption = None,
+    skip_ancestors: SkipAncestorsOption = False,
+    skip_freshness: SkipFreshnessOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Download the proof that convicted a participant, or one of its work.
 
-    The exit status is 3 if the proof's round has an advisory or is withdrawn.
+    The exit status is 3 if the proof's round has an advisory or is withdrawn, and 5 if the replicas
+    or an earlier run do not confirm that it has none. The file is complete in both cases.
     """
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.verify import downloads
     from roundledger.verify.evidence.absence import fetch_absence_evidence
-    from roundledger.verify.evidence.findings import CHECK_DESCRIPTIONS, verify_evidence
+    from roundledger.verify.evidence.findings import (
+        CHECK_DESCRIPTIONS,
+        fetch_current_credit,
+        verify_evidence,
+    )
     from roundledger.verify.evidence.proof_files import write_proof_file
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
         if is_credit:
-            return await downloads.fetch_credit_evidence(
-                session, run, ParticipantIndex(participant)
+            fetch_credit = (
+                downloads.fetch_credit_evidence if skip_freshness else fetch_current_credit
             )
+            return await fetch_credit(session, run, ParticipantIndex(participant))
         if round_number is None:
             return await downloads.fetch_conviction_evidence(
                 session, run, ParticipantIndex(participant)
@@ -243,24 +268,25 @@ def download_proof(
     if (is_absent and round_number is None) or (is_credit and round_number):
         raise ConfigurationError("--absent needs --round, and --credit excludes it")
     check_new_file(output)
-    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True)
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, closing_paths, allows_fork=True)
     evidence = query_run(url, owner_key, fetch_evidence)
     findings = verify_evidence(evidence, parse_owner_key(owner_key))
-    unanswered: tuple[str, ...] = ()
+    failures, unanswered = list[Exception](), list[str]()
     if findings.certificate:
-        findings, failure = _ask_replicas(findings, url)
-        if isinstance(failure, ForkError):
-            raise failure
-        findings, _ = _ask_ancestors(findings, sources)
-        unanswered = ("newer_advisories",) if failure else ()
+        findings = _ask_replicas(findings.add_closings(sources.closings), url, failures)
+        if forks := [item for item in failures if isinstance(item, ForkError)]:
+            raise forks[0]
+        if failures:
+            unanswered = ["newer_advisories"]
+        if skip_freshness:
+            failures.clear()
+        _check_closing_keys(findings, failures)
+        findings = _ask_ancestors(findings, sources)
+        failures += findings.ancestry.list_failures(allows_silence=skip_ancestors)
     write_proof_file(output, evidence)
-    fork = findings.ancestry.fork
-    fields = {"file": str(output), **({"error": str(fork)} if fork else {})}
     lines = (
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in unanswered),
         f"Wrote the proof to {output}.",
     )
-    _print_findings(findings, fields, lines, as_json)
-    exit_on_fork(findings.ancestry)
-    if findings.has_advisory:
-        raise typer.Exit(ExitStatus.ADVISORY)
+    _print_findings(findings, {"file": str(output), **format_failures(failures)}, lines, as_json)
+    exit_with_result(failures, has_advisory=findings.has_advisory)

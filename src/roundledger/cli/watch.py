@@ -9,11 +9,21 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, check_encodable
+from roundledger.cli.downstream import (
+    AncestorKeysOption,
+    AncestorUrlsOption,
+    ClosingsOption,
+    OwnerKeyOption,
+    SkipAncestorsOption,
+    UrlArgument,
+    check_encodable,
+    parse_ancestor_sources,
+)
+from roundledger.cli.exit_statuses import exit_with_result, format_failures, select_exit_status
 from roundledger.cli.options import JsonOption, parse_owner_key
-from roundledger.cli.output import ExitStatus, escape_text, print_report
+from roundledger.cli.output import escape_text, print_error, print_report
 from roundledger.cli.stop_signals import STOP_SIGNALS
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 
 if TYPE_CHECKING:
     import socket
@@ -62,8 +72,13 @@ def watch_run(
         Literal["ledger", "deltas", "updates"], typer.Option(help="What to download and check.")
     ] = "updates",
     samples: Annotated[
-        int, typer.Option(min=0, max=MAX_SAMPLE_COUNT, help="Re-executions per round.")
-    ] = 1,
+        int | None,
+        typer.Option(
+            min=0,
+            max=MAX_SAMPLE_COUNT,
+            help="Re-executions per round. Default: 1, if this machine can.",
+        ),
+    ] = None,
     device: Annotated[str, typer.Option(help="Where to re-execute: cpu or cuda.")] = "cpu",
     listen: Annotated[
         str | None, typer.Option(help="HOST:PORT for /metrics and the cosignatures.")
@@ -74,13 +89,20 @@ def watch_run(
     is_moved: Annotated[
         bool, typer.Option("--moved", help="The witness's directory is a copy, and the latest.")
     ] = False,
-    is_once: Annotated[bool, typer.Option("--once", help="Exit at the ledger's end.")] = False,
+    is_once: Annotated[
+        bool, typer.Option("--once", help="Exit at the ledger's present end.")
+    ] = False,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
+    closing_paths: ClosingsOption = None,
+    skip_ancestors: SkipAncestorsOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Follow a run and its successors, and check every round. It needs no invite.
 
-    The exit status is 1 if the run has committed a false result, 4 if it has forked, and with
-    --once 3 if it has an advisory or a sample was a fake. With --listen, the process stays up.
+    The exit status is 1 if the run has committed a false result, and 4 if it has forked. With
+    --once, it is 3 for an advisory, a withdrawal or a fake, and 5 if a check could not finish.
+    With --listen and without --once, the process stays up.
     """
     import asyncio
 
@@ -103,11 +125,15 @@ def watch_run(
     witness_key = load_witness_key(state_directory) if is_witness else None
     start = load_checkpoint(checkpoint, key) if checkpoint else None
     settings = SupervisorSettings(
-        WatchSettings(Depth(depth), is_witness, round_number),
-        samples,
+        WatchSettings(Depth(depth), is_witness, round_number, is_once),
+        1 if samples is None else samples,
         device,
-        is_once,
         outlives_findings=bool(listen) and not is_once,
+        ancestors=parse_ancestor_sources(
+            ancestor_urls, ancestor_keys, closing_paths, allows_fork=True
+        ),
+        skip_ancestors=skip_ancestors,
+        requires_samples=bool(samples),
     )
     with lock_directory(state_directory):
         if is_witness:
@@ -115,10 +141,17 @@ def watch_run(
         supervisor = Supervisor(url, key, state_directory, settings)
         listener = _bind_listener(listen) if listen else None
         _print_log_records()
-        asyncio.run(_run_tasks(supervisor, start, listener, witness_key, as_json))
+        try:
+            asyncio.run(_run_tasks(supervisor, start, listener, witness_key, is_once, as_json))
+        except RoundledgerError as error:
+            print_error(error, as_json=as_json)
+            raise typer.Exit(
+                select_exit_status(
+                    [error, *supervisor.failures], has_advisory=supervisor.has_advisory
+                )
+            ) from error
     _print_summary(supervisor, as_json)
-    if supervisor.counts["fakes"] or (supervisor.watcher and supervisor.watcher.state.advisories):
-        raise typer.Exit(ExitStatus.ADVISORY)
+    exit_with_result(supervisor.failures, has_advisory=supervisor.has_advisory)
 
 
 def _bind_listener(address: str) -> socket.socket:
@@ -149,6 +182,7 @@ async def _run_tasks(
     start: LoadedCheckpoint | None,
     listener: socket.socket | None,
     witness_key: WitnessKey | None,
+    is_once: bool,
     as_json: bool,
 ) -> None:
     import asyncio
@@ -165,14 +199,22 @@ async def _run_tasks(
     from roundledger.server.telemetry import MetricsPage
     from roundledger.verify.watch.following import serve_cosignature
 
-    def exit_process() -> None:
+    def exit_process(signal_number: int) -> None:
         """A re-execution cannot be interrupted, and no file needs a clean exit."""
         _print_summary(supervisor, as_json)
-        os._exit(0)
+        failures = [supervisor.finding.build_error()] if supervisor.finding else []
+        if not is_once:  # A signal is how such a watcher ends.
+            os._exit(select_exit_status(failures))
+        has_advisory = supervisor.has_advisory
+        os._exit(
+            select_exit_status(failures, has_advisory=has_advisory, signal_number=signal_number)
+        )
 
     for signal_number in STOP_SIGNALS:
         with suppress(NotImplementedError):  # Windows.
-            asyncio.get_running_loop().add_signal_handler(signal_number, exit_process)
+            asyncio.get_running_loop().add_signal_handler(
+                signal_number, exit_process, signal_number
+            )
     async with TaskScope() as scope:
         if listener:
             service = Service(lambda: Position(0, 0))
@@ -190,11 +232,21 @@ async def _run_tasks(
 def _print_summary(supervisor: Supervisor, as_json: bool) -> None:
     watcher, counts = supervisor.watcher, supervisor.counts
     checked_round = watcher.checked_round if watcher else 0
+    skipped_count = counts["failed_samples"] + counts["dropped_samples"]
+    skipped_count += watcher.sampler.pending_count if watcher and watcher.sampler else 0
+    report = {
+        "run_id": watcher and watcher.run.run_id,
+        "checked_round": checked_round,
+        "has_advisory": supervisor.has_advisory,
+        **counts,
+        **format_failures(supervisor.failures),
+    }
     print_report(
-        {"run_id": watcher and watcher.run.run_id, "checked_round": checked_round, **counts},
+        report,
         f"Checked {counts['entries']} entries and {counts['checked_rounds']} final rounds, up to "
         f"round {checked_round}: the deltas of {counts['checked_deltas']}, the sums of "
         f"{counts['checked_sums']} and the optimizer steps of {counts['checked_steps']}.",
         f"Re-executed {counts['samples']} contributions, and found {counts['fakes']} fakes.",
+        *([f"Not checked: {skipped_count} further samples."] if skipped_count else []),
         as_json=as_json,
     )

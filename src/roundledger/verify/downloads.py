@@ -71,10 +71,10 @@ async def fetch_verified_certificate(
 ) -> VerifiedCertificate:
     """Return the certificate of a final round of `run`, by default the latest."""
     certificate = await Reader(session).fetch_certificate(round_number)
-    return _verify_requested_certificate(certificate, run, round_number)
+    return verify_requested_certificate(certificate, run, round_number)
 
 
-def _verify_requested_certificate(
+def verify_requested_certificate(
     certificate: Certificate, run: Run, round_number: int | None
 ) -> VerifiedCertificate:
     verified = verify_certificate(certificate, run.manifest.owner_key)
@@ -98,7 +98,7 @@ async def fetch_current_certificate(
     def verify_reply(reply: AttestationReply) -> VerifiedCertificate:
         if reply.attestation.body.nonce != nonce:
             raise VerificationError("the server replayed the attestation of an earlier request")
-        certificate = _verify_requested_certificate(reply.certificate, run, round_number)
+        certificate = verify_requested_certificate(reply.certificate, run, round_number)
         return verify_attestation(certificate, reply.attestation)
 
     request = AttestationRead(RoundNumber(round_number), nonce)

@@ -121,7 +121,8 @@ class FalseOperation(Message, frozen=True):
 
 
 class EvidenceSummary(Message, frozen=True):
-    header: Header
+    # None: the entry presumes fakes, or applies a verdict of a related run.
+    header: Header | None
     # The other header of an equivocation.
     conflicting_header: Header | None = None
     false_operations: tuple[FalseOperation, ...] = ()
@@ -129,6 +130,8 @@ class EvidenceSummary(Message, frozen=True):
     exchange_count: Unsigned = 0
     # The referee obtained different results for the slot.
     is_varying: bool = False
+    # The struck contributions that the referee had no time for, and named as presumed fakes.
+    presumed_count: Unsigned = 0
 
 
 class EvidenceReply(Reply, frozen=True):

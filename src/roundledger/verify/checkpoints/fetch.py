@@ -24,7 +24,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import WEIGHT_BYTES
-from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.staging import check_unused
 from roundledger.training.dataset import PartialDataset
@@ -40,7 +40,11 @@ from roundledger.verify.checkpoints.model_card import (
     describe_first_fake,
     describe_withdrawal,
 )
-from roundledger.verify.downloads import fetch_newest_certificate, fetch_verified_certificate
+from roundledger.verify.downloads import (
+    fetch_ledger_notice,
+    fetch_newest_certificate,
+    fetch_verified_certificate,
+)
 from roundledger.verify.evidence.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.evidence.certificates import VerifiedCertificate
 from roundledger.verify.evidence.closings import (
@@ -50,6 +54,7 @@ from roundledger.verify.evidence.closings import (
     find_closing,
     get_last_certificate,
 )
+from roundledger.verify.evidence.successors import add_logged_status
 from roundledger.verify.evidence.witnesses import (
     UnwitnessedError,
     WitnessPolicy,
@@ -146,7 +151,13 @@ async def fetch_checkpoint(
     else:
         certificate = await _fetch_certificate(session, run, selection.round_number, selection)
         async with AsyncExitStack() as stack:
-            if successor := await _find_successor(stack, session, certificate, selection):
+            try:
+                successor = await _find_successor(stack, session, certificate, selection)
+            except UnavailableError:
+                if not selection.skip_freshness:
+                    raise
+                successor, certificate = None, replace(certificate, may_be_superseded=True)
+            if successor:
                 fetched = await fetch_checkpoint(
                     successor.session,
                     successor.run,
@@ -193,7 +204,8 @@ async def fetch_checkpoint(
     await asyncio.to_thread(
         write_checkpoint_directory,
         output_directory,
-        fetched,
+        # The file cannot hold a successor's answer, and the model card follows from the file.
+        replace(fetched, certificate=certificate and replace(certificate, logged_status=None)),
         files,
         notices,
         source,
@@ -268,7 +280,7 @@ async def _fetch_certificate(
         certificate = await fetch_verified_certificate(session, run, round_number)
     certificate = add_closing(certificate, closings)
     check_closing_keys(certificate, is_stored=False)
-    return certificate
+    return await add_logged_status(certificate)
 
 
 async def _find_successor(
@@ -284,17 +296,27 @@ async def _find_successor(
         )
         if not await is_descendant_of(successor, run.run_id):
             raise VerificationError(f"run {successor.run.run_id.hex()} does not continue it")
-        first = await fetch_verified_certificate(successor.session, successor.run, 1)
-    except NotFoundError:
-        return None
-    except RoundledgerError as error:
-        if selection.skip_freshness:
+        if not await _has_selected_round(successor, selection):
             return None
+    except RoundledgerError as error:
         raise UnavailableError(
             f"the run has a successor at {' or '.join(urls)}, which cannot be read: {error}; pass "
             f"--round {latest.finalization.round_number} for the last checkpoint before it"
         ) from error
-    return None if selection.fully_verified and first.unaudited_count else successor
+    return successor
+
+
+async def _has_selected_round(successor: Connection, selection: Selection) -> bool:
+    """Only a signed notice shows that a run has no final round. A proxy can repeat any refusal."""
+    session, run = successor.session, successor.run
+    try:
+        if not (await fetch_ledger_notice(session, run)).final_round:
+            return False
+    except UnavailableError:
+        await fetch_verified_certificate(session, run, 1)
+    if not selection.fully_verified:
+        return True
+    return not (await _fetch_certificate(session, run, 1, selection)).unaudited_count
 
 
 async def _select_witnessed(
@@ -304,18 +326,22 @@ async def _select_witnessed(
     certificate, policy = await _select_certificate(session, latest, selection), selection.witnesses
     if not policy:
         return certificate, None, []
-    try:
-        return certificate, await fetch_note(certificate, policy), []
-    except UnwitnessedError as error:
-        if selection.round_number is not None or not error.witnessed_round:
-            raise
-        earlier = await _fetch_certificate(session, latest.run, error.witnessed_round, selection)
-    certificate = await _select_certificate(session, earlier, selection)
-    notice = (
-        f"Round {latest.finalization.round_number} is final, but the witnesses have cosigned only "
-        f"up to round {certificate.finalization.round_number}."
-    )
-    return certificate, await fetch_note(certificate, policy), [notice]
+    notices: list[str] = []
+    while True:  # Each list of witnesses can lag by another number of rounds.
+        try:
+            return certificate, await fetch_note(certificate, policy), notices
+        except UnwitnessedError as error:
+            if selection.round_number is not None or not error.witnessed_round:
+                raise
+            earlier = await _fetch_certificate(
+                session, latest.run, error.witnessed_round, selection
+            )
+        earlier = replace(earlier, may_be_superseded=latest.may_be_superseded)
+        certificate = await _select_certificate(session, earlier, selection)
+        notices = [
+            f"Round {latest.finalization.round_number} is final, but the witnesses have cosigned "
+            f"only up to round {certificate.finalization.round_number}."
+        ]
 
 
 async def _select_certificate(
@@ -350,13 +376,12 @@ async def _select_certificate(
         )
     _check_advisories(finalization.round_number, certificate.list_advisories(), selection)
     _check_withdrawals(certificate.run.run_id, certificate.list_withdrawals(), selection)
-    if certificate.list_unanswered_checks() and not selection.skip_freshness:
-        raise UnavailableError(
-            "no majority of replicas signed that the certificate of round "
-            f"{finalization.round_number} is current, so an advisory or a later round may exist; "
-            "try another URL, or pass --closing with the owner's closing statement, or "
-            "--skip-freshness"
-        )
+    # A successor could only add an advisory to the closing statement of a restored run.
+    is_accepted = selection.skip_freshness or (
+        selection.allow_advisory and bool(certificate.closing)
+    )
+    if failures := certificate.list_failures(allows_silence=is_accepted):
+        raise failures[0]
     return certificate
 
 

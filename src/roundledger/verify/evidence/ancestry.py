@@ -127,14 +127,23 @@ class Ancestry:
     def list_unanswered_checks(self) -> tuple[str, ...]:
         return ("ancestors",) if self.unchecked else ()
 
+    def list_failures(self, *, allows_silence: bool = False) -> list[RoundledgerError]:
+        """Return the fork, or that an ancestor can have an advisory which nothing here shows."""
+        if self.fork:
+            return [self.fork]
+        if allows_silence or not self.unchecked:
+            return []
+        message = (
+            f"no replica of ancestor run {self.unchecked.run_id.hex()} answered, so it may "
+            "have an advisory; pass --ancestor-url, or --closing with the owner's closing "
+            "statement, or --skip-ancestors if its servers are gone"
+        )
+        return [UnavailableError(message)]
+
     def require_checked(self) -> None:
-        """Raise `UnavailableError` if an ancestor can have an advisory that nothing here shows."""
-        if self.unchecked and not self.fork:
-            raise UnavailableError(
-                f"no replica of ancestor run {self.unchecked.run_id.hex()} answered, so it may "
-                "have an advisory; pass --ancestor-url, or --closing with the owner's closing "
-                "statement, or --skip-ancestors if its servers are gone"
-            )
+        """Raise `UnavailableError` for a silent ancestor. The caller reports a fork."""
+        if not self.fork and (failures := self.list_failures()):
+            raise failures[0]
 
     def select_newer(self, other: "Ancestry") -> "Ancestry":
         """Combine what two files say about the ancestors of one run."""

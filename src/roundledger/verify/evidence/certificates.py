@@ -15,10 +15,10 @@ from roundledger.protocol.certificates import (
     InclusionProof,
     LedgerNotice,
 )
-from roundledger.protocol.closing import ClosingStatement
+from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.cosignatures import verify_cosignatures
-from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.errors import ForkError, RoundledgerError, VerificationError
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
@@ -44,7 +44,7 @@ class VerifiedCertificate:
     handover_order: Signed[Order] | None = field(default=None, compare=False)
     # The owner's verified statements that the run has no further round. Each restore signs one.
     closings: tuple[Signed[ClosingStatement], ...] = field(default=(), compare=False)
-    # What a successor has logged of the run. After a restore it can exceed the closing statement.
+    # A successor's current status of the run. After a restore it can exceed the closing statement.
     logged_status: AncestorStatus | None = field(default=None, compare=False)
 
     @property
@@ -55,6 +55,11 @@ class VerifiedCertificate:
     def closing(self) -> Signed[ClosingStatement] | None:
         """The one of `closings` that was added last."""
         return self.closings[-1] if self.closings else None
+
+    @property
+    def is_retired(self) -> bool:
+        """Whether a statement lists every advisory. That of a restore can lack the last ones."""
+        return any(item.body.reason is ClosingReason.RETIRED for item in self.closings)
 
     @property
     def successor_urls(self) -> tuple[str, ...]:
@@ -106,8 +111,23 @@ class VerifiedCertificate:
 
     def list_unanswered_checks(self) -> tuple[str, ...]:
         """Return keys of `findings.CHECK_DESCRIPTIONS`, for a certificate from a server."""
-        names = () if self.attestation or self.closing else ("newer_advisories",)
+        is_current = self.attestation or self.is_retired or self.logged_status
+        names = () if is_current else ("newer_advisories",)
         return (*names, "latest_round") if self.may_be_superseded else names
+
+    def list_failures(self, *, allows_silence: bool = False) -> list[RoundledgerError]:
+        """Return the error for `list_unanswered_checks`, if there are any."""
+        if allows_silence or not self.list_unanswered_checks():
+            return []
+        remedy = "try another URL, or pass --closing with the closing statement of a retired run,"
+        if self.closing:
+            remedy = "the run was restored, so retry once its successor answers,"
+        message = (
+            "no majority of replicas signed that the certificate of round "
+            f"{self.finalization.round_number} is current, so an advisory or a later round may "
+            f"exist; {remedy} or pass --skip-freshness"
+        )
+        return [UnavailableError(message)]
 
     @property
     def unaudited_count(self) -> int:

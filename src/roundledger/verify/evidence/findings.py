@@ -5,9 +5,14 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from roundledger.client.calls.reader import Reader
 from roundledger.client.calls.session import Session
 from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
+from roundledger.protocol.certificates import (
+    AncestorStatus,
+    ConvictionNotice,
+    CreditNotice,
+    LedgerNotice,
+)
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.cosignatures import verify_cosignatures
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
@@ -16,13 +21,22 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run, verify_manifest
-from roundledger.protocol.replies import NotFoundError, WrongNodeError
+from roundledger.protocol.replies import (
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+    WrongNodeError,
+)
 from roundledger.protocol.signatures import PublicKey, verify_signature
-from roundledger.verify.checkpoints.checkpoint_directory import verify_companion_files
+from roundledger.verify.checkpoints.checkpoint_directory import (
+    MODEL_CARD_NAME,
+    verify_companion_files,
+)
 from roundledger.verify.checkpoints.checkpoint_files import is_checkpoint_path, load_checkpoint
 from roundledger.verify.downloads import (
     fetch_conviction_notice,
     fetch_credit_evidence,
+    fetch_ledger_notice,
     refresh_certificate,
 )
 from roundledger.verify.evidence import proof_files
@@ -35,6 +49,7 @@ from roundledger.verify.evidence.certificates import (
 )
 from roundledger.verify.evidence.closings import SignedClosing, add_closing, fetch_closings
 from roundledger.verify.evidence.forks import ForkEvidence, describe_fork
+from roundledger.verify.evidence.successors import fetch_logged_statuses
 from roundledger.verify.programs import load_verified_program
 from roundledger.verify.reporting import label_errors
 
@@ -45,6 +60,8 @@ CHECK_DESCRIPTIONS = {
     "credit": "a majority of the replicas signed the participant's key and credit",
     "companion_files": "the directory's other files, such as config.json, the tokenizer and the "
     "model card, agree with the weights file (verify the directory)",
+    "additions": "eval_results.json, or the text below the model card's last line",
+    "model_card": "the model card, which the directory lacks",
     "inclusion": "the header is in the certified contribution set",
     "absence": "the adjacent headers of the certified contribution set exclude the host",
     "enrollment": "the signer's key redeemed an invite that the owner signed",
@@ -54,7 +71,8 @@ CHECK_DESCRIPTIONS = {
     "conviction": "the ledger convicted the signer, and had enrolled that key for the participant",
     "fork": "a majority of the replicas signed both statements, and they contradict each other",
     "witnesses": "most of the witnesses cosigned the checkpoint (--witness, --owner-witnesses)",
-    "newer_advisories": "advisories logged after the file was written (with --url or --closing)",
+    "newer_advisories": "advisories logged after the file was written (with --url, or --closing "
+    "of a retired run)",
     "replica_keys": "the owner had not replaced the keys of the replicas that signed",
     "ledger": "the current ledger contains the certified one (with --url)",
     "latest_round": "no later round is final",
@@ -66,7 +84,7 @@ _ONLINE_CHECKS = ("newer_advisories", "replica_keys", "ledger")
 
 
 class FalseAccusationError(VerificationError):
-    """The replicas signed that the accused participant has another key, or is not convicted."""
+    """The replicas signed that the accused participant has another key."""
 
 
 @dataclass(frozen=True)
@@ -96,16 +114,15 @@ class Findings:
         return replace(self, checks_run=checks_run, checks_not_run=not_run)
 
     def add_closings(self, closings: Sequence[SignedClosing]) -> "Findings":
-        """Include the statement of the run itself, which lists every advisory."""
+        """Include the statements of the run itself. Only a retired run's lists every advisory."""
         if self.certificate is None:
             return self
         certificate = add_closing(self.certificate, closings)
         if not certificate.closing:
             return self
         ancestry = self.ancestry.add_logged(certificate.list_logged_ancestors())
-        return replace(
-            self.add_check("newer_advisories"), certificate=certificate, ancestry=ancestry
-        )
+        findings = self.add_check("newer_advisories") if certificate.is_retired else self
+        return replace(findings, certificate=certificate, ancestry=ancestry)
 
     def add_ancestry(self, ancestry: Ancestry) -> "Findings":
         is_checked = ancestry.list_statuses() and not ancestry.unchecked
@@ -121,39 +138,84 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
         ancestry = findings.ancestry.add_logged(current.finalization.ancestors)
         return replace(findings, certificate=current, ancestry=ancestry)
     if offence := findings.unattributed:
-        participant_index = offence.signer_index
-        try:
-            notice = await fetch_conviction_notice(session, participant_index)
-        except NotFoundError:
-            # That answer is unsigned, so it refutes nothing.
-            credit = await fetch_credit_evidence(session, findings.run, participant_index)
-            _verify_credit(credit, findings.run)
-            if credit.notice.body.is_convicted:
-                raise
-            raise FalseAccusationError(
-                f"participant {participant_index} is not convicted"
-            ) from None
-        evidence = proof_files.ConvictionEvidence(offence, notice)
-        current_findings = verify_evidence(evidence, findings.run.manifest.owner_key)
-        return current_findings.add_check("replica_keys")
+        return await _confirm_signer(session, findings.run, offence)
     return findings
 
 
-async def refresh_from_successor(session: Session, findings: Findings) -> Findings:
+async def _confirm_signer(
+    session: Session,
+    run: Run,
+    offence: proof_files.FraudEvidence | proof_files.EquivocationEvidence,
+) -> Findings:
+    """These notices have no nonce, so only what never changes counts: a key, and a conviction."""
+    index, current = offence.signer_index, await fetch_ledger_notice(session, run)
+    try:
+        notice = await fetch_conviction_notice(session, index)
+    except NotFoundError:
+        credit = await fetch_credit_evidence(session, run, index)
+        _verify_credit(credit, run)
+        _check_current_keys(credit.notice.body, current)
+        _check_enrolled_key(offence, index, credit.notice.body.public_key)
+        raise UnavailableError(
+            f"the server shows no conviction of participant {index}, whose key signed that, but "
+            "its answer can be old"
+        ) from None
+    _check_current_keys(notice.body, current)
+    evidence = proof_files.ConvictionEvidence(offence, notice)
+    return verify_evidence(evidence, run.manifest.owner_key).add_check("replica_keys")
+
+
+def _check_current_keys(notice: CreditNotice | ConvictionNotice, current: LedgerNotice) -> None:
+    if notice.key_replacements[: len(current.key_replacements)] != current.key_replacements:
+        raise UnavailableError(
+            f"replica keys that the owner has replaced signed the {notice.DOMAIN}"
+        )
+
+
+async def fetch_current_credit(
+    session: Session, run: Run, participant_index: ParticipantIndex
+) -> proof_files.CreditEvidence:
+    """Raise `UnavailableError` unless it counts up to the latest final round."""
+    current = await fetch_ledger_notice(session, run)
+    evidence = await fetch_credit_evidence(session, run, participant_index)
+    _check_current_keys(notice := evidence.notice.body, current)
+    if notice.final_round < current.final_round:
+        raise UnavailableError(
+            f"the server sent the credit as of round {notice.final_round}, but round "
+            f"{current.final_round} is final; try another URL, or pass --skip-freshness"
+        )
+    return evidence
+
+
+def _check_enrolled_key(
+    offence: proof_files.FraudEvidence | proof_files.EquivocationEvidence,
+    participant_index: ParticipantIndex,
+    public_key: PublicKey,
+) -> None:
+    index, accused_key = offence.signer_index, offence.enrollment.public_key
+    if (participant_index, public_key) != (index, accused_key):
+        raise FalseAccusationError(
+            f"the ledger did not enroll key {accused_key.hex()} for participant {index}"
+        )
+
+
+async def refresh_from_successor(session: Session, successor: Run, findings: Findings) -> Findings:
     """After a restore, the run's URL serves its successor, which has the closing statement."""
-    findings = findings.add_closings(await fetch_closings(session))
+    findings = findings.add_closings(closings := await fetch_closings(session))
     if not (findings.certificate and findings.certificate.closing):
         raise WrongNodeError(
             "the server has another run, and no closing statement of run "
             f"{findings.run.run_id.hex()}"
         )
-    certificate, run = findings.certificate, findings.run
-    with suppress(NotFoundError):  # The successor has no final round yet.
-        latest = await Reader(session).fetch_certificate(None)
-        for status in verify_certificate(latest, run.manifest.owner_key).finalization.ancestors:
-            if status.run_id == run.run_id:
-                certificate = replace(certificate, logged_status=status)
-    return replace(findings, certificate=certificate)
+    certificate, ancestry = findings.certificate, findings.ancestry
+    statuses: tuple[AncestorStatus, ...] = ()
+    with suppress(RequestError):  # The statement's advisories hold without an answer.
+        statuses = await fetch_logged_statuses(session, successor, findings.run)
+    if statuses:
+        findings = findings.add_check("newer_advisories")
+        certificate = replace(certificate, logged_status=statuses[0])
+    ancestry = ancestry.add_logged(statuses[1:]).add_closings(findings.run.manifest, closings)
+    return replace(findings, certificate=certificate, ancestry=ancestry)
 
 
 def verify_file(path: Path, owner_key: PublicKey) -> Findings:
@@ -168,10 +230,12 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     loaded = load_checkpoint(path, owner_key)
     findings = _describe_certificate(loaded.get_certificate()).add_check("weights")
     if path.is_dir():
-        verify_companion_files(path, loaded)
+        not_run = ["additions"] if verify_companion_files(path, loaded) else []
+        not_run += [] if (path / MODEL_CARD_NAME).exists() else ["model_card"]
         findings = findings.add_check("companion_files")
     else:
-        findings = replace(findings, checks_not_run=("companion_files", *findings.checks_not_run))
+        not_run = ["companion_files"]
+    findings = replace(findings, checks_not_run=(*not_run, *findings.checks_not_run))
     findings = replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
     return findings.add_closings(loaded.get_certificate().closings)
 
@@ -223,14 +287,10 @@ def _verify_credit(evidence: proof_files.CreditEvidence, run: Run) -> Findings:
 
 
 def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: PublicKey) -> Findings:
-    enrollment, notice = evidence.offence.enrollment, evidence.notice.body
-    index = evidence.offence.signer_index
+    index, notice = evidence.offence.signer_index, evidence.notice.body
     findings = _verify_offence(evidence.offence, owner_key, f"Participant {index}")
     verify_cosignatures(findings.run, evidence.notice, notice.key_replacements)
-    if (notice.conviction.participant_index, notice.public_key) != (index, enrollment.public_key):
-        raise FalseAccusationError(
-            f"the ledger did not enroll key {enrollment.public_key.hex()} for participant {index}"
-        )
+    _check_enrolled_key(evidence.offence, notice.conviction.participant_index, notice.public_key)
     findings = findings.add_check("conviction")
     not_run = (*findings.checks_not_run, "replica_keys")
     return replace(findings, checks_not_run=not_run, unattributed=evidence.offence)

@@ -1,10 +1,11 @@
 """Requires that a majority of the named witnesses has cosigned a checkpoint."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import product
 from pathlib import Path
+from typing import cast
 
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
@@ -69,7 +70,9 @@ class _Tally:
     certificate: VerifiedCertificate
     lines: dict[Witness, str] = field(default_factory=dict)
     contradicting_names: list[str] = field(default_factory=list)
-    last_rounds: list[int] = field(default_factory=list)
+    # A witness that claims a later round without cosigning this one has no earlier one either.
+    last_rounds: dict[Witness, int] = field(default_factory=dict)
+    errors: list[str] = field(default_factory=list)
 
     @property
     def has_majority(self) -> bool:
@@ -81,8 +84,10 @@ class _Tally:
 
     def add_reply(self, witness: Witness, reply: CosignatureReply) -> None:
         self.add_note(witness, note := reply.note or "")
-        self.last_rounds.append(reply.last_round)
-        subject = self.certificate.run.run_id, self.certificate.finalization.round_number
+        number = self.certificate.finalization.round_number
+        if reply.last_round < number:
+            self.last_rounds[witness] = max(reply.last_round, self.last_rounds.get(witness, 0))
+        subject = self.certificate.run.run_id, number
         if witness not in self.lines and witness.find_signed_digest(note, *subject):
             self.contradicting_names.append(witness.name)
 
@@ -92,18 +97,19 @@ class _Tally:
         number = self.certificate.finalization.round_number
         if names := self.contradicting_names:
             raise ForkError(
-                f"{', '.join(sorted(names))} cosigned another checkpoint of round {number}"
+                f"{', '.join(sorted(set(names)))} cosigned another checkpoint of round {number}"
             )
         majority = compute_majority(len(self.witnesses))
         silent_names = (item.name for item in self.witnesses if item not in self.lines)
         error = UnwitnessedError(
             f"{len(self.lines)} of {len(self.witnesses)} witnesses cosigned round {number}, and "
             f"{majority} must; no cosignature came from {', '.join(silent_names)}"
+            + "".join(f"; {text}" for text in sorted(self.errors))
         )
-        last_rounds = [*sorted(self.last_rounds, reverse=True), *[0] * majority]
-        error.witnessed_round = (
-            last_rounds[majority - 1] if last_rounds[majority - 1] < number else 0
-        )
+        last_rounds = self.last_rounds | dict.fromkeys(self.lines, number)
+        error.witnessed_round = [*sorted(last_rounds.values(), reverse=True), *[0] * majority][
+            majority - 1
+        ]
         raise error
 
 
@@ -118,44 +124,58 @@ async def fetch_note(
 ) -> str:
     """Return a signed note with enough cosignatures. Those of `stored_note` need no request."""
     groups = policy.list_groups(certificate.run)
-    urls = {_get_name(item): item.url for group in groups for item in group if item.url}
+    # A witness can be in both lists, and have moved since the manifest was signed.
+    witnesses = dict.fromkeys(item for group in groups for item in group if item.url)
+    urls = {_get_name(item): cast(str, item.url) for item in witnesses}
     trust = ServerTrust(certificate.run.manifest.owner_key, system_roots=True)
     async with HttpTransport(urls, trust) as transport:
         lines = [
             line
             for group in groups
-            for line in await collect_cosignatures(transport, certificate, group, stored_note)
+            for line in await collect_cosignatures(
+                transport, certificate, group, stored_note, witnesses
+            )
         ]
     return f"{_format_text(certificate)}\n{''.join(dict.fromkeys(lines))}"
 
 
 def _get_name(witness: Witness) -> str:
-    return f"{witness.name}+{witness.key_id.hex()}"
+    return f"{witness.name} at {witness.url}"
 
 
 async def collect_cosignatures(
     transport: Transport,
     certificate: VerifiedCertificate,
     witnesses: Sequence[Witness],
-    stored_note: str = "",
+    stored_note: str,
+    addresses: Iterable[Witness],
 ) -> list[str]:
-    """Return the signature lines of a majority, without waiting for the other witnesses."""
+    """Return the signature lines of a majority, without waiting for the other witnesses.
+
+    Each witness is asked at the URL of every one of `addresses` that has its key.
+    """
     tally = _Tally(witnesses, certificate)
     request = CosignatureRead(certificate.run.run_id, certificate.finalization.round_number)
 
-    async def ask_witness(witness: Witness) -> None:
-        with suppress(RequestError, TimeoutError):
+    async def ask_witness(witness: Witness, name: str) -> None:
+        try:
             async with asyncio.timeout(TIMEOUT_MS / 1000):
-                reply = await transport.call(
-                    _get_name(witness), GET_COSIGNATURE, request, timeout_ms=TIMEOUT_MS
-                )
+                reply = await transport.call(name, GET_COSIGNATURE, request, timeout_ms=TIMEOUT_MS)
+        except RequestError as error:
+            tally.errors.append(f"{witness.name}: {error}")
+        except TimeoutError:
+            tally.errors.append(f"{name} did not answer within {TIMEOUT_MS} ms")
+        else:
             tally.add_reply(witness, reply)
 
     for witness in witnesses:
         tally.add_note(witness, stored_note)
     async with TaskScope() as scope:
-        asked = [] if tally.has_majority else [item for item in witnesses if item.url]
-        tasks = {scope.create_task(ask_witness(item)) for item in asked}
+        tasks = {
+            scope.create_task(ask_witness(witness, _get_name(address)))
+            for witness, address in product(witnesses, addresses)
+            if witness.key_id == address.key_id and not tally.has_majority
+        }
         while tasks and not tally.has_majority:
             _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     tally.require_majority()

@@ -90,7 +90,8 @@ class ReplayReport:
     # owner's secret seed could show that the leader derived that chain instead of choosing it.
     has_renewed_beacon: bool
     ancestry: Ancestry
-    # The fakes in pruned rounds, which replay re-executes unless it has `from_sums`.
+    # The fakes in pruned rounds, which replay re-executes unless it has `from_sums`. With
+    # `reexecute`, those of the rounds after `final_rounds`.
     fakes: tuple[Mismatch, ...]
     # The slots of the verdicts that it could not repeat, because their abandoned base is lost.
     unchecked_verdict_slots: tuple[Slot, ...]
@@ -182,18 +183,17 @@ def _run_replay(
         raise ForkError(
             f"{checkpoint} and {root} certify two checkpoints of round {fetched.round_number}"
         )
-    if replay.recomputation.mismatches:
+    if mismatches := replay.recomputation.mismatches:
         load_verified_program(state.manifest)
-        if reexecute:
-            raise ReexecutionMismatchError(replay.recomputation.mismatches)
+        if reexecute and min(mismatches).round_number <= finalization.round_number:
+            raise ReexecutionMismatchError(mismatches)
     advisories, withdrawals = list(state.advisories), list(list_withdrawals(state))
     ancestry = directory.read_ancestry().add_logged(list_ancestor_statuses(state))
     if fetched:
         # It can be newer than the export.
-        advisories += fetched.get_certificate().finalization.advisories
-        withdrawals += fetched.get_certificate().finalization.withdrawals
+        advisories += fetched.get_certificate().list_advisories()
+        withdrawals += fetched.get_certificate().list_withdrawals()
         ancestry = ancestry.select_newer(fetched.ancestry)
-        ancestry = ancestry.add_logged(fetched.get_certificate().finalization.ancestors)
     report = ReplayReport(
         run_id=state.run_id,
         owner_key=state.manifest.owner_key,

@@ -6,6 +6,7 @@ One replica, a cache or a proxy therefore cannot make a watcher accuse the run.
 import secrets
 from dataclasses import dataclass
 from functools import reduce
+from typing import cast
 
 from roundledger.client.calls.session import Session
 from roundledger.protocol.api.attestations import LedgerNoticeRead
@@ -24,6 +25,10 @@ from roundledger.verify.evidence.forks import Anchor, ForkEvidence, describe_for
 BATCH_BYTES = 4 * MEBIBYTE
 
 
+class _ReplacedKeysError(UnavailableError):
+    """A notice lacks a key replacement that the anchor has."""
+
+
 class ProvedForkError(ForkError):
     def __init__(self, evidence: ForkEvidence, run: Run) -> None:
         super().__init__(describe_fork(evidence, run))
@@ -35,7 +40,7 @@ class Batch:
     entries: list[bytes]
     # Describes the ledger after `entries`.
     notice: Cosigned[LedgerNotice]
-    # The replica that sent them had no further entry.
+    # They reach the end that the replicas signed for this reader.
     is_last: bool
 
 
@@ -49,30 +54,69 @@ async def confirm_anchor(session: Session, run: Run, anchor: Anchor) -> Cosigned
     return notice
 
 
-async def fetch_batch(session: Session, run: Run, anchor: Anchor | None) -> Batch | None:
-    """Return the entries after `anchor`, or None while the ledger is empty."""
-    start = anchor.link if anchor else ChainLink(0, run.run_id)
-    entries, byte_count, is_last = list[bytes](), 0, False
-    session.forget_position()  # A ledger that went back would never reach it.
-    while not is_last and byte_count < BATCH_BYTES:
-        request = EntriesRead(start.log_index + len(entries) + 1)
-        name, reply = await session.select_replica(READ_ENTRIES, request)
-        entries += reply.entries
-        byte_count += sum(map(len, reply.entries)) + len(reply.entries)
-        is_last = not reply.entries or start.log_index + len(entries) >= reply.position.log_index
-    if not entries:
-        return Batch([], await confirm_anchor(session, run, anchor), True) if anchor else None
-    end = ChainLink(
-        start.log_index + len(entries), reduce(extend_chain, entries, start.chain_digest)
-    )
-    notice_request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES), end.log_index)
-    notice = await _fetch_notice(session, run, notice_request, anchor)
-    if notice.body.link == end:
-        return Batch(entries, notice, is_last)
-    if anchor:
+async def fetch_ledger_end(
+    session: Session, run: Run, anchor: Anchor | None
+) -> Cosigned[LedgerNotice]:
+    """Nobody signs a reply with entries, so only this notice says where the ledger ends."""
+    request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES))
+    try:
+        end = await _fetch_notice(session, run, request, anchor)
+    except _ReplacedKeysError:
+        await confirm_anchor(session, run, cast(Anchor, anchor))  # It proves a fork.
+        raise
+    if anchor and end.body.link.log_index <= anchor.link.log_index and end.body.link != anchor.link:
         await confirm_anchor(session, run, anchor)
-    session.suspect_node(name)
-    raise UnavailableError(f"{name} sent entries that the replicas did not sign")
+        raise UnavailableError("the replicas signed a ledger that ends before the checked one")
+    return end
+
+
+async def fetch_batch(
+    session: Session, run: Run, anchor: Anchor | None, end: Cosigned[LedgerNotice] | None = None
+) -> Batch | None:
+    """Return entries after `anchor` and up to `end`, or None while the ledger is empty."""
+    end = end or await fetch_ledger_end(session, run, anchor)
+    start = anchor.link if anchor else ChainLink(0, run.run_id)
+    if start == end.body.link:
+        return Batch([], end, is_last=True) if anchor else None
+    end_index = end.body.link.log_index
+    wrong_names: set[str] = set()
+    while not wrong_names.issuperset(session.replica_names):
+        name, entries = await _fetch_entries(session, wrong_names, start.log_index, end_index)
+        link = ChainLink(
+            start.log_index + len(entries), reduce(extend_chain, entries, start.chain_digest)
+        )
+        notice = end
+        if entries and link.log_index < end_index:
+            request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES), link.log_index)
+            notice = await _fetch_notice(session, run, request, anchor)
+        if notice.body.link == link:
+            return Batch(entries, notice, is_last=link.log_index == end_index)
+        if anchor:
+            await confirm_anchor(session, run, anchor)
+        session.suspect_node(name)
+        wrong_names.add(name)
+    raise UnavailableError(f"no replica sent the signed entries after log_index={start.log_index}")
+
+
+async def _fetch_entries(
+    session: Session, excluded_names: set[str], start_index: int, end_index: int
+) -> tuple[str, list[bytes]]:
+    """Return a replica's name, and unverified entries after `start_index` that only it sent."""
+    entries, byte_count, source_name = list[bytes](), 0, ""
+    session.forget_position()  # One replica can have overstated it.
+    while (count := end_index - start_index - len(entries)) and byte_count < BATCH_BYTES:
+        request = EntriesRead(start_index + len(entries) + 1, min_log_index=end_index)
+        name, reply = await session.select_replica(
+            READ_ENTRIES, request, excluded_names=excluded_names
+        )
+        if entries and name != source_name:
+            break
+        source_name = name
+        entries += reply.entries[:count]
+        byte_count += sum(map(len, reply.entries)) + len(reply.entries)
+        if not reply.entries:
+            break
+    return source_name, entries
 
 
 async def _fetch_notice(
@@ -85,5 +129,7 @@ async def _fetch_notice(
         anchor and request.log_index == anchor.link.log_index and notice.body.link != anchor.link
     )
     if notice.body.key_replacements[: len(known)] != known and not is_fork:
-        raise UnavailableError("replica keys that the owner has replaced signed the ledger notice")
+        raise _ReplacedKeysError(
+            "replica keys that the owner has replaced signed the ledger notice"
+        )
     return notice

@@ -17,6 +17,7 @@ from roundledger.protocol.witnessing import (
 )
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.verify.watch.cosignature_log import CosignatureLog
+from roundledger.verify.watch.fakes import FetchRefereeNames
 from roundledger.verify.watch.tensor_check import WrongResultError
 from roundledger.verify.watch.watcher import Watcher
 
@@ -24,21 +25,27 @@ logger = logging.getLogger(__name__)
 
 
 async def follow_ledger(
-    watcher: Watcher, session: Session, on_progress: Callable[[bool], bool]
+    watcher: Watcher,
+    session: Session,
+    on_progress: Callable[[bool], bool],
+    fetch_referee_names: FetchRefereeNames,
 ) -> None:
     """Return once `on_progress`, which learns whether the watcher has caught up, returns True.
 
     After `UnavailableError`, call it again. `ForkError` and `WrongResultError` are findings.
     """
     downloader = Downloader(session, watcher.run.manifest)
+    report_arguments = session.transport, watcher.state, fetch_referee_names
     async with TaskScope() as scope:
-        if sampler := watcher.sampler:
+        scope.create_task(watcher.fakes.repeat_reports(*report_arguments))
+        if (sampler := watcher.sampler) and not watcher.settings.is_once:
             # The ledger's session forgets its position at each batch.
             names, timeout_ms = session.replica_names, session.retry_timeout_ms
             own = Session(session.transport, names, session.random, retry_timeout_ms=timeout_ms)
             sample_downloader = Downloader(own, watcher.run.manifest)
-            scope.create_task(sampler.execute_samples(sample_downloader))
-            scope.create_task(sampler.report_fakes(sample_downloader, watcher.state))
+            scope.create_task(
+                sampler.execute_samples(sample_downloader, watcher.state, watcher.fakes)
+            )
         while True:
             try:
                 is_current = await watcher.advance(downloader)
@@ -47,6 +54,7 @@ async def follow_ledger(
             except (RequestError, VerificationError, StorageError) as error:
                 raise UnavailableError(str(error)) from error
             if on_progress(is_current):
+                await watcher.fakes.report_next(*report_arguments)
                 return
             if is_current:
                 await asyncio.sleep(watcher.poll_interval_ms / 1000)

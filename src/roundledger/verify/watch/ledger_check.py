@@ -7,7 +7,7 @@ from itertools import takewhile
 
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.ledger.authentication import get_public_key, verify_command_signatures
-from roundledger.ledger.certification import list_key_replacements
+from roundledger.ledger.certification import list_key_replacements, list_withdrawals
 from roundledger.ledger.state import LedgerState, decode_state, encode_state
 from roundledger.protocol.certificates import Finalization, LedgerNotice
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
@@ -143,6 +143,13 @@ class LedgerCheck:
             for advisory in self.state.advisories
         ):
             names.append("advisories")
+        # Each withdrawal moves `certificate_link`, and an older certificate can precede one.
+        if finalization.as_of.log_index >= self.state.certificate_link.log_index and any(
+            notice.includes_round(finalization.round_number)
+            and notice not in finalization.withdrawals
+            for notice in list_withdrawals(self.state)
+        ):
+            names.append("orders")
         if names:
             raise VerificationError(
                 f"the ledger contradicts the fields {', '.join(names)} of the certificate of round "

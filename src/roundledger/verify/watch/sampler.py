@@ -1,37 +1,47 @@
-"""Re-executes random contributions beside the other checks, and reports fakes to the referees."""
+"""Re-executes random contributions of each committed round."""
 
 import asyncio
 import logging
-from collections import Counter, deque
-from contextlib import suppress
+from collections import Counter, defaultdict, deque
+from dataclasses import dataclass
 from random import Random
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 from roundledger.client.download.transfers import Downloader
 from roundledger.client.duties.context import RunResources
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.api.watching import REPORT_FAKE, FakeReport
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.training.execution import execute_contribution
+from roundledger.verify.watch.fakes import FoundFakes, describe_slot
+from roundledger.verify.watch.ledger_check import FinalizedRound
 
-# A machine that is slower than the run drops the samples of older rounds.
-QUEUED_ROUND_COUNT = 4
-MAX_UNSETTLED_COUNT = 64
-REPORT_TIMEOUT_MS = 30_000
-# A referee keeps reports in memory only, so they are repeated until the ledger shows a verdict.
-REPORT_INTERVAL_ROUNDS = 4
+# A following watcher prefers the samples of this many latest rounds, which can still roll back.
+RECENT_ROUND_COUNT = 4
+# It drops the oldest of the other samples beyond this many.
+MAX_BACKLOG_COUNT = 4_096
 
 logger = logging.getLogger(__name__)
 
 
-class _Sample(NamedTuple):
+@dataclass
+class _Sample:
     header: Header
     stripe_weights: tuple[Digest, ...]
     named_digest: Digest | None
+    # Both are set when its round becomes final. The servers can lose any other base.
+    is_struck: bool = False
+    has_final_base: bool = False
+
+    def is_in_lineage(self, state: LedgerState) -> bool:
+        if self.header.slot.round_number > state.final_round:
+            return state.find_contribution(self.header) is not None
+        return not self.is_struck
 
 
 class Sampler:
@@ -43,56 +53,88 @@ class Sampler:
         self._sample_count = sample_count
         self._random = random
         self._counts = counts
-        self._samples: deque[_Sample] = deque(maxlen=QUEUED_ROUND_COUNT * sample_count)
+        # Both have the oldest first.
+        self._recent: deque[_Sample] = deque()
+        self._backlog: deque[_Sample] = deque()
+        self._non_final: defaultdict[int, list[_Sample]] = defaultdict(list)
         self._added = asyncio.Event()
-        self._found = asyncio.Event()
-        # The fakes that the ledger does not show yet, oldest first.
-        self._fakes: deque[Header] = deque(maxlen=MAX_UNSETTLED_COUNT)
 
     @property
     def is_idle(self) -> bool:
-        return not (self._added.is_set() or self._found.is_set())
+        """Whether `execute_samples` has nothing to do."""
+        return not self._added.is_set()
 
-    def draw_samples(self, state: LedgerState) -> None:
-        """Call it after the commit of the head round, which is usually not final yet."""
-        headers = state.rounds[state.head_round].list_signed_headers()
+    @property
+    def pending_count(self) -> int:
+        return len(self._recent) + len(self._backlog)
+
+    def draw_samples(self, state: LedgerState, round_number: int) -> None:
+        """Call it after each commit of that round, which is not final yet."""
+        headers = state.rounds[RoundNumber(round_number)].list_signed_headers()
         for signed in self._random.sample(headers, min(self._sample_count, len(headers))):
             stripe_weights = state.get_stripe_weights(signed.body)
-            self._samples.append(_Sample(signed.body, stripe_weights, signed.exclusions_digest))
+            self._recent.append(_Sample(signed.body, stripe_weights, signed.exclusions_digest))
+            self._non_final[round_number].append(self._recent[-1])
             self._added.set()
+        while len(self._recent) > RECENT_ROUND_COUNT * self._sample_count:
+            self._backlog.append(self._recent.popleft())
 
-    async def execute_samples(self, downloader: Downloader) -> NoReturn:
+    def record_final_round(self, item: FinalizedRound) -> None:
+        headers = set(item.headers)
+        for sample in self._non_final.pop(item.round_number, ()):
+            sample.is_struck = sample.header not in headers
+            sample.has_final_base = sample.stripe_weights == item.parent.stripe_weights
+
+    def limit_backlog(self) -> None:
+        while len(self._backlog) > MAX_BACKLOG_COUNT:
+            self._backlog.popleft()
+            self._counts["dropped_samples"] += 1
+
+    async def execute_samples(
+        self, downloader: Downloader, state: LedgerState, fakes: FoundFakes
+    ) -> NoReturn:
+        """Run beside the other checks, which never wait for it."""
         while True:
             await self._added.wait()
-            while self._samples:
-                sample = self._samples.popleft()
+            while queue := self._recent or self._backlog:
+                sample = queue.popleft()
                 try:
-                    await self._check_sample(downloader, sample)
-                except RoundledgerError as error:  # A rollback or a removal can delete its inputs.
-                    self._counts["failed_samples"] += 1
-                    logger.info("cannot re-execute %s: %s", _describe_slot(sample.header), error)
+                    await self._check_sample(downloader, state, fakes, sample)
+                except asyncio.CancelledError:  # The next session repeats it.
+                    queue.appendleft(sample)
+                    raise
+                except RoundledgerError as error:
+                    self._record_failure(sample, error)
             self._added.clear()
 
-    async def report_fakes(self, downloader: Downloader, state: LedgerState) -> NoReturn:
-        """A referee takes one report per address at a time."""
-        while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(REPORT_INTERVAL_ROUNDS * state.policy.round_ms / 1000):
-                    await self._found.wait()
-            for header in [item for item in self._fakes if _is_settled(state, item)]:
-                self._fakes.remove(header)
-            for name in self.resources.referee_names if self._fakes else ():
-                with suppress(RequestError):
-                    request = FakeReport(self._fakes[0], state.log_index)
-                    reply = await downloader.session.transport.call(
-                        name, REPORT_FAKE, request, timeout_ms=REPORT_TIMEOUT_MS
-                    )
-                    self._counts["fake_reports"] += reply.is_taken
-            self._fakes.rotate(-1)
-            self._found.clear()
+    async def finish_samples(
+        self, downloader: Downloader, state: LedgerState, fakes: FoundFakes
+    ) -> None:
+        """Raise `UnavailableError` if one fails, unless the ledger explains its missing inputs."""
+        while queue := self._backlog or self._recent:
+            sample = queue[0]
+            try:
+                await self._check_sample(downloader, state, fakes, sample)
+            except RoundledgerError as error:
+                may_be_lost = not sample.has_final_base or has_removed_data(
+                    state, sample.header.slot
+                )
+                if not (may_be_lost and isinstance(error, NotFoundError)):
+                    message = f"cannot re-execute {describe_slot(sample.header)}: {error}"
+                    raise UnavailableError(message) from error
+                self._record_failure(sample, error)
+            queue.popleft()
 
-    async def _check_sample(self, downloader: Downloader, sample: _Sample) -> None:
+    def _record_failure(self, sample: _Sample, error: RoundledgerError) -> None:
+        self._counts["failed_samples"] += 1
+        logger.info("cannot re-execute %s: %s", describe_slot(sample.header), error)
+
+    async def _check_sample(
+        self, downloader: Downloader, state: LedgerState, fakes: FoundFakes, sample: _Sample
+    ) -> None:
         header, slot, resources = sample.header, sample.header.slot, self.resources
+        if not sample.is_in_lineage(state):
+            return
         inputs = await resources.load_inputs(
             downloader, slot, sample.stripe_weights, sample.named_digest
         )
@@ -110,18 +152,7 @@ class Sampler:
             raise RoundledgerError("two executions differ, so this machine may be faulty")
         self._counts.update(samples=1, fakes=1)
         logger.warning(
-            "%s is a fake of participant %d", _describe_slot(header), header.executor_index
+            "%s is a fake of participant %d", describe_slot(header), header.executor_index
         )
-        self._fakes.appendleft(header)
-        self._found.set()
-
-
-def _describe_slot(header: Header) -> str:
-    return f"the contribution of host {header.slot.host_index} in round {header.slot.round_number}"
-
-
-def _is_settled(state: LedgerState, header: Header) -> bool:
-    """Whether it has an advisory, or has left the lineage."""
-    if header.slot.round_number > state.final_round:
-        return state.find_contribution(header) is None
-    return any(item.slot == header.slot for item in state.advisories)
+        if sample.is_in_lineage(state):
+            fakes.add_header(header)

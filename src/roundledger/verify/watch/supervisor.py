@@ -5,17 +5,22 @@ import logging
 import secrets
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import AsyncExitStack, suppress
-from dataclasses import dataclass, replace
+from contextlib import AsyncExitStack
+from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import cast
 
 from roundledger.client.calls.connection import Connection, connect_run, find_added_replicas
+from roundledger.client.calls.nodes import apply_node_orders
 from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.client.duties.context import RunResources
 from roundledger.client.execution.memory_budget import plan_memory
+from roundledger.ledger.related_runs.ancestors import list_ancestor_statuses
 from roundledger.network.tls import ServerTrust
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import NamedRecord, Record
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
@@ -31,8 +36,10 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.stamps import Stamp
 from roundledger.training.registry import load_program
 from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.checkpoints.model_card import describe_ancestry
 from roundledger.verify.downloads import fetch_ledger_notice
-from roundledger.verify.evidence.closings import fetch_closings, find_closing
+from roundledger.verify.evidence.ancestry import AncestorSources, fetch_ancestry
+from roundledger.verify.evidence.closings import SignedClosing, fetch_closings, find_closing
 from roundledger.verify.evidence.proof_files import write_proof_file
 from roundledger.verify.watch.feed import ProvedForkError
 from roundledger.verify.watch.following import follow_ledger
@@ -44,7 +51,7 @@ from roundledger.verify.watch.stored_findings import (
     write_finding,
 )
 from roundledger.verify.watch.tensor_check import WrongResultError
-from roundledger.verify.watch.watcher import STAMP_NAME, Watcher, WatchSettings
+from roundledger.verify.watch.watcher import STAMP_NAME, Watcher, WatchSettings, read_checked_round
 
 KEY_NAME = "witness.key"
 LOCATION_NAME = "location.bin"
@@ -54,8 +61,8 @@ RETRY_TIMEOUT_MS = 5_000
 COUNTER_NAMES = (
     *("entries", "draws", "unchecked_draws"),
     *("checked_rounds", "checked_deltas", "checked_sums", "checked_steps"),
-    *("samples", "failed_samples", "fakes", "fake_reports"),
-    *("cosignatures", "forks", "violations", "lost_rounds", "failed_attempts"),
+    *("samples", "failed_samples", "dropped_samples", "fakes", "fake_reports"),
+    *("cosignatures", "forks", "violations", "lost_rounds", "skipped_rounds", "failed_attempts"),
 )
 
 logger = logging.getLogger(__name__)
@@ -68,6 +75,10 @@ class _KeyFile(Record, frozen=True):
 
 class _ServersChangedError(Exception):
     """The connection names replicas that the ledger has replaced."""
+
+
+class _UncheckedRoundsError(UnavailableError):
+    """A successor answers, but the watched run, which it continues at a later round, does not."""
 
 
 class _Location(NamedRecord, frozen=True, kw_only=True):
@@ -113,10 +124,13 @@ class SupervisorSettings:
     # Per round.
     sample_count: int = 1
     device: str = "cpu"
-    # Return once the latest run has no further entry, and raise if it does not answer.
-    is_once: bool = False
     # After a finding, wait for a successor instead of raising.
     outlives_findings: bool = False
+    ancestors: AncestorSources = field(default_factory=AncestorSources)
+    # Go on without an earlier run that does not answer.
+    skip_ancestors: bool = False
+    # A machine that cannot execute samples fails the check.
+    requires_samples: bool = False
 
 
 class Supervisor:
@@ -127,12 +141,18 @@ class Supervisor:
         self.disk = FileDisk(directory)
         self.watcher: Watcher | None = None
         self.finding: StoredFinding | None = None
+        # What kept a requested check from finishing, although the watcher went on.
+        self.failures: list[RoundledgerError] = []
+        self._has_earlier_advisory = False
+        self._start: LoadedCheckpoint | None = None
         self._is_current = False
         self._reported_round = 0
         # That of the ledger's latest order about servers, when the connection was made.
         self._node_order_number = 0
         self._url = url
         self._added_urls: list[str] = []
+        # Where a successor's manifest locates the watched run.
+        self._parent_urls: list[str] = []
         self._directory = directory
         self._settings = settings
         self._location = _Location(owner_key=owner_key, run_ids=(), urls=())
@@ -142,6 +162,10 @@ class Supervisor:
             raise ConfigurationError(f"{directory} watches the run of another owner key")
         if run_ids := self._location.run_ids:
             self._record_finding(read_finding(get_finding_path(directory, run_ids[-1])))
+
+    @property
+    def has_advisory(self) -> bool:
+        return self._has_earlier_advisory or bool(self.watcher and self.watcher.has_advisory)
 
     def collect_metrics(self) -> dict[str, float]:
         values: dict[str, float] = {f"{name}_total": count for name, count in self.counts.items()}
@@ -153,13 +177,17 @@ class Supervisor:
                 "final_round": state.final_round,
                 "checked_round": watcher.checked_round,
                 "convictions": len(state.convictions),
-                "advisories": len(state.advisories),
+                "advisories": len(watcher.warnings),
                 "rollbacks": state.epoch,
             }
         return {f"roundledger_watch_{name}": value for name, value in values.items()}
 
     async def run(self, start: LoadedCheckpoint | None = None) -> None:
-        """`start` is the verified checkpoint from which a new state directory begins."""
+        """`start` is the verified checkpoint from which a new state directory begins.
+
+        With `is_once`, return at the end of the latest run, and raise if it does not answer.
+        """
+        self._start = start
         if start and not self._location.run_ids:
             self._location = _Location(
                 owner_key=self._location.owner_key, run_ids=(start.run.run_id,), urls=()
@@ -169,26 +197,42 @@ class Supervisor:
         last_message = None
         while True:
             try:
-                if await self._follow_run(start):
-                    return
+                if await self._follow_run():
+                    return await self._check_ancestors(cast(Watcher, self.watcher))
                 continue
             except _ServersChangedError:
                 continue
             except UnavailableError as error:
                 self._is_current, failure = False, error
-            if await self._find_successor(self._list_urls()) or await self._find_new_replicas():
-                continue
+            try:
+                if await self._find_successor(self._list_urls()) or await self._find_new_replicas():
+                    continue
+            except _UncheckedRoundsError as error:
+                if await self._find_new_replicas():
+                    continue
+                failure = error
             if self.finding and not self._settings.outlives_findings:
                 raise self.finding.build_error()
-            if self._settings.is_once:
+            if self._settings.watch.is_once:
                 raise failure
             self.counts["failed_attempts"] += not self.finding
             if str(failure) != last_message:
                 logger.warning("retrying: %s", last_message := str(failure))
             await asyncio.sleep(RETRY_DELAY_MS / 1000)
 
+    async def _check_ancestors(self, watcher: Watcher) -> None:
+        """Their ledgers can have an advisory that the watched one has yet to log."""
+        settings, logged = self._settings, list_ancestor_statuses(watcher.state)
+        ancestry = await fetch_ancestry(watcher.run.manifest, settings.ancestors, logged=logged)
+        self._has_earlier_advisory |= ancestry.has_advisory
+        self.failures += ancestry.list_failures(allows_silence=settings.skip_ancestors)
+        for text in describe_ancestry(ancestry):
+            logger.info("%s", text)
+
     def _list_urls(self) -> list[str]:
-        return list(dict.fromkeys((*self._location.urls, *self._added_urls, self._url)))
+        return list(
+            dict.fromkeys((*self._location.urls, *self._added_urls, *self._parent_urls, self._url))
+        )
 
     async def _find_new_replicas(self) -> bool:
         """The owner may have replaced every known one while this watcher was stopped or cut off."""
@@ -219,12 +263,12 @@ class Supervisor:
             raise WrongNodeError(f"{connection.reached_url} serves another run")
         return connection
 
-    async def _follow_run(self, start: LoadedCheckpoint | None) -> bool:
+    async def _follow_run(self) -> bool:
         """Return True at the end of `is_once`, and False after a hand-over."""
         owner_key = self._location.owner_key
         async with AsyncExitStack() as stack:
             connection = await self._connect_run(stack)
-            watcher = self.watcher = self.watcher or await self._create_watcher(connection, start)
+            watcher = self.watcher = self.watcher or await self._create_watcher(connection)
             await self._save_location(connection)
             if self.finding:
                 notice = await fetch_ledger_notice(connection.session, watcher.run)
@@ -245,7 +289,8 @@ class Supervisor:
 
     async def _check_ledger(self, watcher: Watcher, connection: Connection) -> None:
         try:
-            await follow_ledger(watcher, connection.session, self._record_progress)
+            fetch_names = partial(_fetch_referee_names, connection)
+            await follow_ledger(watcher, connection.session, self._record_progress, fetch_names)
         except (ForkError, WrongResultError) as error:
             is_fork = isinstance(error, ForkError)
             finding = StoredFinding(
@@ -290,14 +335,19 @@ class Supervisor:
             self._node_order_number = number
             raise _ServersChangedError
         if watcher.notice and watcher.notice.handover:
-            return is_current and watcher.state.is_run_complete
-        is_sampling = watcher.sampler and not watcher.sampler.is_idle
-        return is_current and self._settings.is_once and not is_sampling
+            # No sample delays a witness's cosignatures.
+            is_sampling = watcher.sampler and not (
+                watcher.sampler.is_idle or watcher.settings.is_witness
+            )
+            return (
+                is_current
+                and watcher.state.is_run_complete
+                and (watcher.settings.is_once or not is_sampling)
+            )
+        return is_current and watcher.settings.is_once
 
-    async def _create_watcher(
-        self, connection: Connection, start: LoadedCheckpoint | None
-    ) -> Watcher:
-        run, settings = connection.run, self._settings.watch
+    async def _create_watcher(self, connection: Connection) -> Watcher:
+        run, settings, start = connection.run, self._settings.watch, self._start
         if len(self._location.run_ids) > 1:
             settings = replace(settings, start_round=0)
         sampler = await asyncio.to_thread(self._create_sampler, connection)
@@ -321,6 +371,8 @@ class Supervisor:
             verify_installed_program(resources.program, *digests)
         except RoundledgerError as error:
             logger.warning("not checked: samples and fraud proofs, because %s", error)
+            if settings.requires_samples:
+                self.failures.append(UnavailableError(f"cannot execute --samples: {error}"))
             return None
         return Sampler(resources, settings.sample_count, SystemRandom(), self.counts)
 
@@ -342,10 +394,13 @@ class Supervisor:
         self._location = location
 
     async def _find_successor(self, urls: Sequence[str]) -> bool:
-        """Switch to a run at `urls` that continues one of those that were followed."""
+        """Switch to a run at `urls` that continues one of those that were followed.
+
+        Also return True if it names further URLs of the watched run, which has unchecked rounds.
+        """
         known_ids = self._location.run_ids
         for url in urls if known_ids else ():
-            with suppress(RoundledgerError):
+            try:
                 async with connect_run(
                     url, self._location.owner_key, system_roots=True, retry_timeout_ms=0
                 ) as connection:
@@ -354,11 +409,65 @@ class Supervisor:
                         continue
                     if self._inherits_false_result(parent):
                         continue
-                    closings = await fetch_closings(connection.session)
-                    if parent.run_id in known_ids or find_closing(closings, known_ids[-1]):
-                        await self._switch_run(connection)
+                    closing = find_closing(await fetch_closings(connection.session), known_ids[-1])
+                    if parent.run_id in known_ids or closing:
+                        await self._approach_successor(connection, parent, closing)
                         return True
+            except _UncheckedRoundsError:
+                raise
+            except RoundledgerError:
+                continue
         return False
+
+    async def _approach_successor(
+        self, connection: Connection, parent: ParentLink, closing: SignedClosing | None
+    ) -> None:
+        """Leave unchecked rounds behind only if their run is closed and gone, or has a finding."""
+        run_id, checked_round = self._location.run_ids[-1], await self._read_checked_round()
+        lost_count = skipped_count = 0
+        if parent.run_id == run_id:
+            lost_count, skipped_count = (
+                checked_round - parent.round_number,
+                parent.round_number - checked_round,
+            )
+            if not lost_count and (old := self.watcher) and old.state.final_round == checked_round:
+                digest = old.state.build_checkpoint(old.state.final_commit).compute_digest()
+                lost_count = int(digest != parent.checkpoint_digest)
+        elif closing and parent.run_id not in self._location.run_ids:
+            skipped_count = max(0, closing.body.final_round - checked_round) + parent.round_number
+        if skipped_count > 0:
+            known_urls, manifest = self._list_urls(), connection.run.manifest
+            if not self.finding and (
+                urls := [i for i in manifest.parent_urls if i not in known_urls]
+            ):
+                self._parent_urls += urls
+                return
+            message = (
+                f"not checked: {skipped_count} final rounds between round {checked_round} of run "
+                f"{run_id.hex()} and its successor"
+            )
+            if not (closing or self.finding or self._settings.skip_ancestors):
+                raise _UncheckedRoundsError(
+                    f"{message}, because that run does not answer; pass --skip-ancestors if its "
+                    "servers are gone"
+                )
+            self.counts["skipped_rounds"] += skipped_count
+            logger.warning("%s", message)
+            if not self._settings.skip_ancestors:
+                self.failures.append(UnavailableError(message))
+        if lost_count > 0:
+            self.counts["lost_rounds"] += lost_count
+            logger.warning("the owner's new run gives up %d final rounds", lost_count)
+        else:
+            self._has_earlier_advisory = self.has_advisory
+        await self._switch_run(connection)
+
+    async def _read_checked_round(self) -> int:
+        if self.watcher and self.watcher.checked_round:
+            return self.watcher.checked_round
+        run_id, start = self._location.run_ids[-1], self._start
+        stored_round = await asyncio.to_thread(read_checked_round, self.disk, run_id)
+        return stored_round or (start.round_number if start and start.run.run_id == run_id else 0)
 
     def _inherits_false_result(self, parent: ParentLink) -> bool:
         """A run between the watched one and `parent` can have passed it on."""
@@ -370,14 +479,15 @@ class Supervisor:
 
     async def _switch_run(self, connection: Connection) -> None:
         await self._save_location(connection)
-        old, parent = self.watcher, connection.run.manifest.parent
-        if old and parent and parent.run_id == old.run.run_id:
-            state = old.state
-            digest = state.build_checkpoint(state.final_commit).compute_digest()
-            is_replaced = (
-                parent.round_number == state.final_round and parent.checkpoint_digest != digest
-            )
-            if lost_count := max(int(is_replaced), state.final_round - parent.round_number):
-                self.counts["lost_rounds"] += lost_count
-                logger.warning("the owner's new run gives up %d final rounds", lost_count)
-        self.watcher, self.finding, self._reported_round = None, None, 0
+        if self.watcher and self.watcher.sampler:
+            self.counts["dropped_samples"] += self.watcher.sampler.pending_count
+        self.watcher, self.finding, self._reported_round, self._parent_urls = None, None, 0, []
+
+
+async def _fetch_referee_names(connection: Connection) -> list[str]:
+    """The ledger's state does not list the referees, and the owner can replace them."""
+    reply = await connection.session.call_replica(GET_RUN, Read())
+    urls = apply_node_orders(connection.run, reply.node_urls, reply.node_orders)
+    names = NodeRole.REFEREE.select_names(urls)
+    connection.transport.add_node_urls({name: urls[name] for name in names})
+    return names

@@ -48,6 +48,10 @@ class WrongResultError(VerificationError):
     """The run has committed to something false. Any other failure can be that of one server."""
 
 
+class _WrongUpdatesError(UnavailableError):
+    """One aggregator sent them, and another can have the signed ones."""
+
+
 @dataclass
 class _Stripe:
     index: int
@@ -145,6 +149,12 @@ class TensorCheck:
 
     async def check_round(self, downloader: Downloader, item: FinalizedRound) -> None:
         await self.load_checkpoint(downloader, item.round_number - 1, item.parent)
+        for _ in range(max(map(len, downloader.manifest.stripe_groups)) - 1):
+            with suppress(_WrongUpdatesError):
+                return await self._check_stripes(downloader, item)
+        return await self._check_stripes(downloader, item)
+
+    async def _check_stripes(self, downloader: Downloader, item: FinalizedRound) -> None:
         self._attempt_count += 1
         reports = await run_concurrently(
             self._check_stripe(downloader, stripe, item) for stripe in self._stripes
@@ -162,7 +172,7 @@ class TensorCheck:
         if is_committed:
             self._reports = {}
         if not is_committed or (has_updates and not is_signed):
-            raise UnavailableError(
+            raise _WrongUpdatesError(
                 f"the aggregators sent updates of round {item.round_number} that its headers do "
                 "not name"
             )
@@ -221,7 +231,7 @@ class TensorCheck:
         await asyncio.to_thread(summer.flush)
         digest = await asyncio.to_thread(summer.stripe_sum.compute_digest)
         if len(summer.digests) != commit.contribution_count:
-            raise UnavailableError(f"the updates of round {commit.round_number} are incomplete")
+            raise _WrongUpdatesError(f"the updates of round {commit.round_number} are incomplete")
         is_committed = summer.is_valid and digest == aggregate
         return summer.stripe_sum if is_committed else None, tuple(summer.digests)
 

@@ -235,7 +235,7 @@ async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
     .slice(0, MAX_LATER_ROLLBACKS);
   const replies = await Promise.all(indexes.map((index) => read(`evidence/${index}`)));
   return indexes.filter((_, offset) =>
-    listOffenders(logIndex).includes(replies[offset].evidence.header.executor_index),
+    listOffenders(logIndex).includes(replies[offset].evidence.header?.executor_index),
   );
 }
 
@@ -256,6 +256,14 @@ function createOffenderSection(evidence, logIndex, incidents, policy) {
   );
 }
 
+/** Such an entry holds no header. */
+function createCauseSection({ presumed_count: count }, rollbackText) {
+  const text = count
+    ? `The referee had no time to check ${formatCount(count)} struck contributions, and presumed them false. That convicts nobody.`
+    : "An earlier or later run has convicted the key. That run has the evidence.";
+  return createSection("Cause", {}, createNote(text), createDetails({ Rollback: rollbackText }));
+}
+
 export async function renderEvidence({ read, manifest, number }) {
   if (number === 0) {
     throw new RequestError({ code: "not_found", message: "no conviction has log_index=0" });
@@ -268,9 +276,12 @@ export async function renderEvidence({ read, manifest, number }) {
   const rollbackTexts = [number, ...(await findLaterRollbacks(read, number, incidents))].map(
     (index) => describeRollback(index, incidents, manifest.policy),
   );
+  const title = createElement("h1", {}, `Evidence at log index ${formatCount(number)}`);
+  const rollbackText = joinContents(rollbackTexts, "; then ");
+  if (!header) return [title, createCauseSection(evidence, rollbackText)];
   return [
-    createElement("h1", {}, `Evidence at log index ${formatCount(number)}`),
-    createVerdictSection(evidence, joinContents(rollbackTexts, "; then ")),
+    title,
+    createVerdictSection(evidence, rollbackText),
     createOffenderSection(evidence, number, incidents, manifest.policy),
     evidence.false_operations.map((operation) => createOperationSection(operation, exchangeCount)),
     createSection(

@@ -11,7 +11,16 @@ from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVariation, RecordVerdict
+from roundledger.protocol.entries import (
+    Enroll,
+    Entry,
+    PresumeFakes,
+    RecordClosing,
+    RecordEquivocation,
+    RecordReport,
+    RecordVariation,
+    RecordVerdict,
+)
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
@@ -212,6 +221,10 @@ class BrowsingService:
             return EvidenceSummary(command.header.body, is_varying=True)
         if isinstance(command, RecordEquivocation):
             return EvidenceSummary(command.proof.first.body, command.proof.second.body)
+        if isinstance(command, PresumeFakes):
+            return EvidenceSummary(None, presumed_count=len(command.selection.contribution_ids))
+        if isinstance(command, RecordReport | RecordClosing | Enroll):
+            return EvidenceSummary(None)
         if not isinstance(command, RecordVerdict):
             raise NotFoundError(f"the entry at log_index={log_index} holds no evidence")
         return EvidenceSummary(
