@@ -50,16 +50,19 @@ export function verifyManifest(signedManifest, ownerKey = signedManifest[0][2]) 
   return { id, version, isSelective, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment, parent };
 }
 
+/** Returns the keys by replica index after an action, or undefined if it is no valid change of them. */
+export function changeKeys(replicaKeys, [tag, field, key]) {
+  if (tag === "change_replicas") return new Map(field.map(({ index, public_key: publicKey }) => [index, publicKey]));
+  return tag === "replace_replica_key" && replicaKeys.has(field) ? new Map(replicaKeys).set(field, key) : undefined;
+}
+
 function replaceKeys(run, keyReplacements) {
-  const replicaKeys = new Map(run.replicaKeys.entries());
+  let replicaKeys = new Map(run.replicaKeys.entries());
   let previousNumber = 0;
   for (const order of keyReplacements) {
-    const [sequenceNumber, [tag, replicaIndex, key]] = verifySigned(run.id, "order", order, run.ownerKey);
-    ensure(
-      sequenceNumber > previousNumber && tag === "replace_replica_key" && replicaKeys.has(replicaIndex),
-      `order ${sequenceNumber} is not a valid key replacement`,
-    );
-    replicaKeys.set(replicaIndex, key);
+    const [sequenceNumber, action] = verifySigned(run.id, "order", order, run.ownerKey);
+    replicaKeys = changeKeys(replicaKeys, action);
+    ensure(sequenceNumber > previousNumber && replicaKeys, `order ${sequenceNumber} is not a valid key replacement`);
     previousNumber = sequenceNumber;
   }
   return replicaKeys;

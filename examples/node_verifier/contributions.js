@@ -15,6 +15,7 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
   const convicted = new Set();
   const auditsByDigest = new Map();
   let head = 0;
+  let nextContributionId = 0;
 
   const hashHeader = (header) => hashValues("header-digest", run.id, header);
   const isConvicted = (header) => convicted.has(getHostIndex(header)) || convicted.has(header[1]);
@@ -38,7 +39,7 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
         round.records.delete(getHostIndex(record.header));
         round.struck.push({ ...record, strikeIndex: logIndex });
       }
-      fakes.push(...round.struck.filter(({ header }) => run.version > 1 && isFalse(header)));
+      fakes.push(...round.struck.filter((record) => run.version > 1 && isFalse(record.header, record)));
       isAffected ||= (isTainted || struck.length > 0) && round.phase !== "abandoned";
       if (!isAffected) continue;
       head = Math.min(head, round.number - 1);
@@ -79,7 +80,7 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
         if (round?.phase !== "open" || !isEqual(base, round.base)) continue;
         if (round.records.has(hostIndex) || round.removedHosts.has(hostIndex) || isConvicted(header)) continue;
         round.hosts.add(hostIndex);
-        round.records.set(hostIndex, { header, acceptIndex: logIndex });
+        round.records.set(hostIndex, { header, acceptIndex: logIndex, id: nextContributionId++ });
       }
     },
     commit([sealIndex, results]) {
@@ -120,6 +121,11 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
         convictParticipants([executorIndex], logIndex);
       }
     },
+    untried_equivocation: (fields, logIndex) => handlersByTag.equivocation(fields, logIndex),
+    presume([{ contribution_ids: ids = [] }], logIndex) {
+      const isPresumed = (header, { id }) => ids.includes(id) && !getAudits(hashHeader(header)).isReexecuted;
+      rollBack(logIndex, () => false, isPresumed);
+    },
     variation([[[slot]]], logIndex) {
       const isVarying = ([otherSlot]) => isEqual(otherSlot, slot);
       const [number, base, hostIndex] = slot;
@@ -131,6 +137,7 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
       const [, executorIndex, ...headerResult] = header;
       const audits = getAudits(hashHeader(header));
       const indexes = fraudProofs.map(([, , [[partyIndex]]]) => partyIndex);
+      audits.isReexecuted ||= Boolean(reexecution);
       const isFake = reexecution && !isEqual(reexecution, headerResult);
       if (isFake) indexes.push(executorIndex, ...audits.auditorIndexes);
       for (const { challengerIndex, result } of reexecution ? audits.challenges.splice(0) : []) {

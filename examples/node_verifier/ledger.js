@@ -1,7 +1,8 @@
 // "Hash chain", "Signatures" and "Rejected commands" of docs/reference/formats.md.
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { verifyCosigned, verifyManifest } from "./certificate.js";
+import { changeKeys, verifyCosigned, verifyManifest } from "./certificate.js";
+import { Enrollments } from "./enrollments.js";
 import { decode, decodeRecordFile, ensure, hashBytes, isEqual, toHex, verifySigned } from "./primitives.js";
 
 export function readEntries(exportDirectory, entryCount) {
@@ -31,12 +32,11 @@ export const decodeCommands = (entries) =>
 
 /** Verifies every signature. Returns the effective key replacements and pardons, and the beacon value. */
 export function verifySignatures(run, commands) {
-  const participantKeys = new Map();
-  const enrolledKeys = new Set();
-  const revoked = new Set(); // Participant indexes, and the ids of unredeemed invites.
-  const indexesById = new Map();
-  let nextIndex = 0;
-  const replicaKeys = [...run.replicaKeys];
+  const enrollments = new Enrollments(run);
+  const participantKeys = enrollments.keysByIndex;
+  let replicaKeys = new Map(run.replicaKeys.entries());
+  const learnerKeys = new Map(); // Of the added replicas that have yet to vote, by index.
+  let hasEnded = false;
   const keyReplacements = [];
   const pardonIndexes = new Set();
   let lastSequenceNumber = 0;
@@ -54,40 +54,33 @@ export function verifySignatures(run, commands) {
     verifyStatement("header", header, executorIndex);
   }
 
+  /** Returns false if the ledger rejects it. The voters change by one at a time. */
+  function applyKeyChange(action) {
+    const keys = changeKeys(replicaKeys, action);
+    if (!keys || new Set([...keys.values()].map(toHex)).size < keys.size) return false;
+    const listMissing = (left, right) => [...left].filter(([index, key]) => !isEqual(right.get(index) ?? null, key));
+    const [added, removed] = [listMissing(keys, replicaKeys), listMissing(replicaKeys, keys)];
+    if (action[0] === "replace_replica_key" ? added.length === 0 : added.length + removed.length !== 1) return false;
+    if (action[0] === "change_replicas" && listMissing(added, learnerKeys).length > 0) return false;
+    added.forEach(([index]) => learnerKeys.delete(index));
+    replicaKeys = keys;
+    return true;
+  }
+
   const handlersByTag = {
-    enroll([invite, key, inviteKeySignature, participantSignature]) {
-      const [holder, , , inviteKey] = verifySigned(run.id, "invite", invite, run.ownerKey);
-      verifySigned(run.id, "redemption", [[holder, key], inviteKeySignature], inviteKey);
-      verifySigned(run.id, "redemption", [[holder, key], participantSignature], key);
-      const id = holder.invite_id && toHex(holder.invite_id);
-      let index = id ? holder.participant_index : holder;
-      if (index === undefined) for (index = Math.max(nextIndex, holder.min_index ?? 0); revoked.has(index); ) index++;
-      if (participantKeys.has(index) || indexesById.has(id) || enrolledKeys.has(toHex(key))) return;
-      if (revoked.has(index) || revoked.has(id)) return;
-      participantKeys.set(index, key);
-      enrolledKeys.add(toHex(key));
-      nextIndex = Math.max(nextIndex, index + 1);
-      if (id) indexesById.set(id, index);
-    },
+    enroll: (enrollment) => enrollments.enroll(enrollment),
     order(order, logIndex) {
-      const [sequenceNumber, [tag, ...fields]] = verifySigned(run.id, "order", order, run.ownerKey);
-      if (sequenceNumber <= lastSequenceNumber) return;
-      if (tag === "replace_replica_key") {
-        const [replicaIndex, key] = fields;
-        if (replicaIndex >= replicaKeys.length || replicaKeys.some((other) => isEqual(other, key))) return;
-        replicaKeys[replicaIndex] = key;
+      const [sequenceNumber, action] = verifySigned(run.id, "order", order, run.ownerKey);
+      const [tag, ...fields] = action;
+      if (sequenceNumber <= lastSequenceNumber || !enrollments.applyOrder(tag, fields[0])) return;
+      if (tag === "replace_replica_key" || tag === "change_replicas") {
+        if (!applyKeyChange(action)) return;
         keyReplacements.push(order);
       }
+      if (tag === "add_node" && fields[0].replica_key) learnerKeys.set(fields[0].id.index, fields[0].replica_key);
+      if (tag === "resume" && hasEnded) return;
+      hasEnded ||= tag === "end_run" || tag === "hand_over";
       if (tag === "pardon" && run.version > 1) pardonIndexes.add(logIndex);
-      if (tag === "revoke") fields[0].forEach((index) => revoked.add(index));
-      if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
-      if (tag === "revoke_invites" || tag === "reinstate_invites") {
-        const { invite_ids: ids = [], participant_indexes: indexes = [], min_assigned_index: min = 0 } = fields[0];
-        const names = [...indexes, ...ids.map(toHex).map((id) => indexesById.get(id) ?? id)];
-        if (tag === "reinstate_invites") names.forEach((name) => revoked.delete(name));
-        else if (indexes.some((index) => index >= min && !participantKeys.has(index))) return;
-        else names.forEach((name) => revoked.add(name));
-      }
       if (tag === "replace_beacon") {
         if (usedCommitments.has(toHex(fields[0]))) return;
         [ownerCommitment] = fields;
@@ -112,9 +105,14 @@ export function verifySignatures(run, commands) {
     },
     accept: (headers) => headers.forEach(verifyHeader),
     equivocation: (headers) => headers.forEach(verifyHeader),
+    untried_equivocation: (headers) => headers.forEach(verifyHeader),
     suspicion: (headers) => headers.forEach(verifyHeader),
     variation: verifyHeader,
     recheck: (rechecks) => rechecks.forEach(([header]) => verifyHeader(header)),
+    trial: ({ header }) => verifyHeader(header),
+    final_audits: ({ targets = [] }) => targets.forEach(({ header }) => verifyHeader(header)),
+    profile: (change) => verifyStatement("profile-change", change, change[0].participant_index ?? 0),
+    level: (report) => verifyStatement("level-report", report, report[0].participant_index ?? 0),
     passes(passes) {
       for (const pass of passes) {
         const [[auditorIndex]] = pass;
