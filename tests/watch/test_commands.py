@@ -7,7 +7,7 @@ import shutil
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, Mock, patch
 from urllib.request import urlopen
 
 import pytest
@@ -17,6 +17,7 @@ from roundledger.client.duties.context import RunResources
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.network.http_transport import HttpTransport
+from roundledger.owner.directory import RunDirectory
 from roundledger.owner.setup.creation import create_run
 from roundledger.owner.setup.settings import (
     ClusterSettings,
@@ -26,6 +27,11 @@ from roundledger.owner.setup.settings import (
 )
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.upload_credentials import (
+    FIRST_WITNESS_INDEX,
+    CredentialVerifier,
+    list_witness_keys,
+)
 from roundledger.protocol.witnessing import GET_COSIGNATURE, CosignatureReply
 from roundledger.verify.watch import supervisor
 from roundledger.verify.watch.watcher import Depth, WatchSettings
@@ -196,6 +202,32 @@ def test_once_samples_every_round_or_fails(witnessed, tmp_path):
     with patch.object(supervisor, "plan_memory", side_effect=ConfigurationError("no memory")):
         assert run_command(*arguments, tmp_path / "first").returncode == 0
         assert run_command(*arguments, tmp_path / "second", "--samples", 1).returncode == 5
+
+
+def test_listed_witness_reports_a_fake_with_its_credential(witnessed, tmp_path):
+    shutil.copy(witnessed.witnesses[2].directory / supervisor.KEY_NAME, tmp_path)
+    run, transport = RunDirectory(witnessed.path).read_run(), AsyncMock()
+    transport.call.return_value.is_taken = True
+    settings = WatchSettings(Depth.LEDGER, is_witness=True)
+    watching = supervisor.Supervisor(
+        witnessed.options[0],
+        run.manifest.owner_key,
+        tmp_path,
+        supervisor.SupervisorSettings(settings, sample_count=0),
+    )
+
+    async def report_fake():
+        watcher = await watching._create_watcher(SimpleNamespace(run=run))
+        watcher.fakes.add_header(Mock())
+        await watcher.fakes.report_next(
+            transport, watcher.state, AsyncMock(return_value=["referee-0"])
+        )
+
+    asyncio.run(report_fake())
+    verifier = CredentialVerifier(run.run_id, list_witness_keys(run.manifest).get)
+    assert (
+        verifier.find_signer(transport.call.call_args.args[2].credential) == FIRST_WITNESS_INDEX + 2
+    )
 
 
 def test_fake_is_reported_to_the_present_referees(tmp_path):

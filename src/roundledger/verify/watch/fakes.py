@@ -40,6 +40,8 @@ class FoundFakes:
         self.file_name = f"{run_id.hex()}/fakes.bin"
         # The next one to report comes first.
         self.headers: deque[Header] = deque(maxlen=MAX_UNSETTLED_COUNT)
+        # That of a listed witness, whose reports precede anonymous ones.
+        self.credential = ""
         self._disk = disk
         self._counts = counts
         self._stored_headers: set[Header] = set()
@@ -89,10 +91,11 @@ class FoundFakes:
     async def report_next(
         self, transport: Transport, state: LedgerState, fetch_names: FetchRefereeNames
     ) -> None:
-        """A referee takes one report per address at a time."""
+        """A referee takes one report per sender at a time."""
         if not self.headers:
             return
-        request, errors, taken_count = FakeReport(self.headers[0], state.log_index), [], 0
+        request = FakeReport(self.headers[0], state.log_index, self.credential)
+        errors, taken_count = [], 0
         self.headers.rotate(-1)
         try:
             names = await fetch_names()

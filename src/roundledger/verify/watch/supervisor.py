@@ -29,6 +29,7 @@ from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import UnavailableError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KEY_SEED_BYTES, KeySeed, PublicKey, verify_signature
+from roundledger.protocol.upload_credentials import format_witness_credential
 from roundledger.protocol.witnessing import WitnessKey
 from roundledger.storage.disk import FileDisk, StorageError
 from roundledger.storage.installed_programs import import_release, verify_installed_program
@@ -352,6 +353,9 @@ class Supervisor:
             settings = replace(settings, start_round=0)
         sampler = await asyncio.to_thread(self._create_sampler, connection)
         watcher = Watcher(run, self.disk, settings, self.counts, sampler)
+        if settings.is_witness:
+            key = load_witness_key(self._directory)
+            watcher.fakes.credential = format_witness_credential(run, key)
         await watcher.load_progress(start if start and start.run == run else None)
         logger.info("watching run %s", run.run_id.hex())
         return watcher
