@@ -22,6 +22,9 @@ must not convict. Refusing that form would take away an effect that the second h
 neither header before the pardon fails too: a paused aggregator can deliver two old ones late. `test_pardoned_equivocation_does_not_hide_a_new_one_from_the_leader`
 signs such a pair before the pardon, and the expected failure in `tests/referee/test_known_issues.py` signs it afterwards. No node sees a difference.
 
+A later review proposed that headers name their key's pardon count, that rounds accept only the current count, and that any pair with it convicts. It was not built: the cheater signs its first header with the current count and
+its second with the old one. That pair equals the one of a repaired machine, so the rule would convict only a key that chooses to be convicted, at the price of a new header format for every volunteer.
+
 The history checker used to exempt a pardoned key from every conviction. It now exempts only old evidence: a header of a round
 that had opened by the pardon, and a slot for which the key was convicted.
 

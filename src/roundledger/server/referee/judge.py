@@ -38,6 +38,7 @@ from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.conviction_guard import ConvictionGuard
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.exchanges import ExchangeRouter
+from roundledger.server.referee.second_opinions import list_reproducing_referees
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.training.execution import ExecutionFailedError
@@ -75,6 +76,7 @@ class Judge:
         self.router = ExchangeRouter(follower)
         self.guard = ConvictionGuard(context, evaluator)
         self.counts = Counter(games=0, aborted_games=0, verdicts=0)
+        self._context = context
         self._run = context.run
         self._problems = context.problems
         self._follower = follower
@@ -132,6 +134,7 @@ class Judge:
         obtain_results = self._evaluator.confirm_result if is_hinted else self._obtain_results
         try:
             result, *confirmations = await obtain_results(case)
+            await self._check_other_referees(case, result)
         except NoResultError as error:
             await self._record_variation(case, error)
             return False
@@ -154,6 +157,19 @@ class Judge:
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
         return result == get_claimed_result(header)
+
+    async def _check_other_referees(self, case: Case, result: SlotResult) -> None:
+        """Raise `NoResultError` if another machine reproduces an update that `result` disproves."""
+        program_name, slot = self._run.manifest.recipe.program.name, case.slot
+        if is_built_in(program_name) or result.update_digest == case.header.body.update_digest:
+            return
+        round_ms = self._follower.state.policy.round_ms
+        if names := await list_reproducing_referees(self._context, case, round_ms):
+            raise NoResultError(
+                f"{names[0]} reproduces the slot of host {slot.host_index} in round "
+                f"{slot.round_number}, and this referee does not: compare their installations of "
+                f"program {program_name!r}"
+            )
 
     def _awaits_game(self, header: Header) -> bool:
         """Return whether a game about `header` can still start."""
