@@ -13,11 +13,10 @@ from safetensors.numpy import load_file, save_file
 
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.owner.setup.parent import load_parent_checkpoint
-from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, ParentLink, Run, sign_manifest
-from roundledger.protocol.orders import AmendAuditPolicy, Order, Withdraw
+from roundledger.protocol.orders import AmendAuditPolicy, Pause, Resume, Withdraw
 from roundledger.protocol.recipe import ModelFile, RecipeV2, TensorSpec
 from roundledger.protocol.replies import Position
 from roundledger.training.program import split_tensors
@@ -36,6 +35,7 @@ from roundledger.verify.evidence.findings import verify_file
 from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
 from tests.referee.scenarios import ManualAuditor
+from tests.replica.test_due_rechecks import submit_order
 from tests.simulation.cluster import SimulatedCluster
 from tests.support.commands import run_command
 from tests.support.interruptions import interrupt_rename
@@ -122,17 +122,19 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
         start_auditors(cluster)
         for index in range(3):
             cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
+        await submit_order(cluster, 1, Pause())
         await cluster.wait_for_state(lambda state: state.head_round == 2)
         with pytest.raises(CheckpointRefusedError, match="round 2 is not final"):
             await fetch_round("refused", round_number=2)
+        assert (await fetch_round("head", round_number=2, allow_non_final=True)).certificate is None
+
+        await cluster.wait_for_state(lambda state: state.final_round == 2)
+        await submit_order(cluster, 2, AmendAuditPolicy(SAMPLE_ONLY))
+        await submit_order(cluster, 3, Resume())
         await cluster.wait_for_state(lambda state: state.open_round)
         with pytest.raises(CheckpointRefusedError, match="round 3 is open"):
             await fetch_round("refused", round_number=3, allow_non_final=True)
-        assert (await fetch_round("head", round_number=2, allow_non_final=True)).certificate is None
-
-        order = Order(1, AmendAuditPolicy(SAMPLE_ONLY))
-        signed_order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, order)
-        await session.call_replica(SUBMIT_ORDER, OrderRequest(signed_order))
         await cluster.wait_for_state(lambda state: state.final_round == 5)
         assert (await fetch_round("verified", fully_verified=True)).round_number == 2
         with pytest.raises(CheckpointRefusedError, match="nobody re-executed 2 of the 9"):

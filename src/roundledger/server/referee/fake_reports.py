@@ -43,7 +43,7 @@ SUSPENSION_ROUND_COUNT = 100
 # And reports of its rank or a later one wait for this multiple of the time that the report took.
 PAUSE_FACTOR = 9
 # A report that has had its turn for this many round lengths ranks like a hint.
-OVERDUE_ROUND_COUNT = 8
+OVERDUE_ROUND_COUNT = 1
 
 logger = logging.getLogger(__name__)
 
