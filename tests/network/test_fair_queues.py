@@ -1,18 +1,26 @@
 """One address's backlog in a node's queue delays neither another address nor the nodes."""
 
 import asyncio
+import dataclasses
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
+from roundledger.protocol.api.common import Reply
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NODE_ADDRESS, caller_address
 from roundledger.server.caching import SingleFlight
 from roundledger.server.fair_queues import FairSemaphore
+from roundledger.server.gateway.endpoints import RelayReply
+from roundledger.server.gateway.relay import Relay
 from roundledger.server.polls import ParkedPolls
+from tests.aggregator.cluster import run_simulated
 from tests.network.support import (
     GET_ITEM,
+    POSITION,
     ItemRead,
     build_request,
     start_http,
@@ -143,3 +151,21 @@ def test_request_whose_client_has_disconnected_does_no_work():
         assert queue.labels == [2]
 
     uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("has_local_backlog", [False, True])
+@run_simulated
+async def test_gateway_relays_no_shared_read_under_an_address_with_a_backlog(has_local_backlog):
+    async def call_node(_, endpoint, relayed, timeout_ms):
+        await asyncio.sleep(1)
+        if relayed.address == "a":
+            raise UnavailableError("too many slow requests are in progress for a")
+        return RelayReply(encode(Reply(POSITION)))
+
+    relay = Relay(SimpleNamespace(call=call_node), "replica-0")
+    endpoint = dataclasses.replace(GET_ITEM, reply_type=Reply)
+    backlog = [start_as("a", relay.relay_request, endpoint, ItemRead(i + 1)) for i in range(8)]
+    await asyncio.sleep(0.5 if has_local_backlog else 2)
+    tasks = [start_as(address, relay.relay_request, endpoint, ItemRead(0)) for address in "ab"]
+    *_, reply = await asyncio.gather(*backlog, *tasks, return_exceptions=True)
+    assert reply == Reply(POSITION)

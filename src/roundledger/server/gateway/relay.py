@@ -4,6 +4,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.network.fair_share import AddressQuota
 from roundledger.protocol.api.common import MAX_WAIT_MS, Read
 from roundledger.protocol.api.stripes import RangeRead
@@ -11,12 +12,16 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, caller_address
+from roundledger.server.caching import LruCache
 from roundledger.server.gateway import endpoints
 from roundledger.server.key_limits import MAX_DELAY_MS
 from roundledger.server.shared_calls import SharedCalls
 
 TIMEOUT_MS = MAX_WAIT_MS + MAX_DELAY_MS + endpoints.CALL_TIMEOUT_MS
 MAX_SHARED_READS_PER_ADDRESS = 8
+REFUSAL_MEMORY_MS = 10_000
+# A node's outage refuses every address, and must not end the sharing of calls.
+MAX_REFUSED_ADDRESS_COUNT = 64
 
 
 class Relay:
@@ -28,6 +33,7 @@ class Relay:
             SharedCalls(lambda key: self._send_read(key[0], key[1]))
         )
         self._running_reads = AddressQuota(MAX_SHARED_READS_PER_ADDRESS)
+        self._refusal_end_ms: LruCache[str, int] = LruCache(MAX_REFUSED_ADDRESS_COUNT)
 
     async def relay_request(self, endpoint: Endpoint[Any, Any], request: Any) -> Any:
         """Readers differ in `min_log_index`, and nearly every reply satisfies all of them."""
@@ -48,13 +54,18 @@ class Relay:
     async def _join_read(self, endpoint: Endpoint[Any, Any], request: Read | RangeRead) -> Any:
         """A shared call queues at the node under its first address, which must have no backlog."""
         address = caller_address.get()
-        backlog_address = "" if self._running_reads.has_capacity(address) else address
+        is_refused = get_monotonic_ms() < (self._refusal_end_ms.get(address) or 0)
+        has_backlog = is_refused or not self._running_reads.has_capacity(address)
+        backlog_address = address if has_backlog else ""
         return await self._reads.join_call((endpoint, request, backlog_address))
 
     async def _send_read(self, endpoint: Endpoint[Any, Any], request: Read | RangeRead) -> Any:
         self._running_reads.charge_units(address := caller_address.get(), 1)
         try:
             return await self._send_request(endpoint, request)
+        except UnavailableError:  # The address may have a backlog through another gateway.
+            self._refusal_end_ms.put(address, get_monotonic_ms() + REFUSAL_MEMORY_MS)
+            raise
         finally:
             self._running_reads.release(address)
 
