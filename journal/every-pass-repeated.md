@@ -26,6 +26,9 @@ The share now stays while the pool is short.
 | Only while under a tenth of a round's audits are late | 0.997, 7.0 | 0.866, 8.6 |
 | Only at an auditor without any required audit | 0.990, 7.0 | 0.870, 8.3 |
 
+**Result.** With `benchmarks.collusion --slowdown 1.2` and seeds 0 to 200, colluders finalized 107 fakes before (0.53 per attack, at most 3), and 4 now (0.02, at most 1). The model runs no spares at this rate, so it does not
+assume more optional audits than real processes reach. During such an attack, with a conviction in most rounds, its pace is 0.54.
+
 **Cost.** Finality lags about four rounds more, and a fleet without time for two audits loses pace. `init` gives equal machines 28 steps where it gave 42. With speeds spread over 30:1 and two levels, 19% of the compute trains.
 `plan` models a part of a large fleet, so that model now takes the whole fleet's limit on repeats.
 

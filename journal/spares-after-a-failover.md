@@ -13,4 +13,6 @@ would pass and disconnect. A round in which every pass is repeated has no spares
 **A wrong guess.** The first version looked for a passed spare by its kind, which the table clears at the pass. It queued every contribution again in each round, and that backlog stopped all duplicates.
 Any uncounted pass now counts, so after a failover a duplicate can stand in for a spare.
 
+The refill also crashed a leader in a run's first round, where its due times are negative. The simulator found that.
+
 **Test.** `test_every_contribution_with_one_pass_gets_an_answered_spare` in `tests/audits/test_spares.py`, with a new leader, a renewal and unanswered spares. All three failed before.

@@ -118,3 +118,12 @@ def test_spares_precede_duplicates_in_a_busy_fleet(duties, is_busy):
     duplicate_count, spare_count = count_optional_draws(duties)
     assert max_duplicate_count > 20 and spare_count > 300
     assert (duplicate_count < max_duplicate_count / 4) == is_busy
+
+
+def test_a_new_leader_finds_the_spares_of_a_runs_first_moments():
+    script, _, spares = create_queue()
+    spares.clear_rows()
+    script.state.rounds[1].audits.policy = RunSettings().build_policy().audit
+    assert script.time_ms < script.state.policy.round_ms
+    spares.start_period(script.time_ms)
+    assert len(list(spares.take_rows(1, script.time_ms + script.state.policy.round_ms))) == 200

@@ -100,7 +100,7 @@ class SpareQueue:
         is_ready = table.participants["is_ready"][auditors]
         shares = np.where(is_ready, peaks[auditors], peaks.max())
         added["priority"] = numbers * shares**SHARE_EXPONENT
-        added["due_ms"] = time_ms + int(MIN_DELAY * round_ms) + numbers % round_ms
+        added["due_ms"] = time_ms + int(MIN_DELAY * round_ms) + (numbers % round_ms).astype(int)
         self._candidates = np.concatenate((self._candidates, added))
 
     def clear_rows(self) -> None:
