@@ -10,7 +10,7 @@ import pytest
 import uvloop
 from msgspec import inspect
 
-from roundledger.network import http_server
+from roundledger.network import request_bodies
 from roundledger.network.http_mapping import VERSION_HEADER
 from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.api.common import Empty
@@ -131,7 +131,7 @@ def test_work_memory_and_reply_are_bounded_by_the_size_of_a_body(monkeypatch, en
                 assert len(response.body) <= MAX_REPLY_BYTES, f"{value!r:.300}"
 
     msgspec.msgpack.Decoder(endpoint.request_type)  # This caches the types' analysis.
-    monkeypatch.setattr(http_server, "decode", measure_decoding)
+    monkeypatch.setattr(request_bodies, "decode", measure_decoding)
     uvloop.run(scenario())
     call_counts, peak_sizes = zip(*costs, strict=True)
     assert max(call_counts) <= MAX_CALLS_PER_BYTE * BODY_BYTES

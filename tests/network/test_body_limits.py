@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.msgpack import Ext
 
-from roundledger.network import http_server
+from roundledger.network import request_bodies
 from roundledger.network.body_items import MAX_CONTAINER_COUNT, MAX_ITEM_COUNT, count_items
 from roundledger.network.http_connections import (
     BODY_BYTES_PER_TURN,
@@ -52,7 +52,7 @@ def test_address_that_has_used_its_decoding_time_is_refused_only_large_bodies(mo
             assert await fixture.call(ECHO, Echo(bytes(100_000))) == Echo(bytes(100_000))
 
     # Each decoding takes 60 ms, and the second never ends.
-    monkeypatch.setattr(http_server.time, "thread_time", itertools.count(step=0.06).__next__)
+    monkeypatch.setattr(request_bodies.time, "thread_time", itertools.count(step=0.06).__next__)
     monkeypatch.setattr(ClientLimits, "run", lambda _: asyncio.Event().wait())
     uvloop.run(scenario())
 
@@ -169,7 +169,7 @@ def test_long_bodies_arrive_in_a_bounded_number_of_parts_per_iteration(monkeypat
             assert fixture.service.request_count == 16
 
     # On a loaded machine, one decoding can take a whole second's share.
-    monkeypatch.setattr(http_server.time, "thread_time", itertools.count(step=0.06).__next__)
+    monkeypatch.setattr(request_bodies.time, "thread_time", itertools.count(step=0.06).__next__)
     monkeypatch.setattr(ClientConnection, "_advance_body", record_input)
     uvloop.run(scenario())
     assert len(bytes_by_batch) >= 16 * 2 / BODY_TURNS_PER_ITERATION

@@ -2,7 +2,7 @@
 
 The servers serve a `protocol.rpc.Service`, and the transports implement its `Transport`.
 
-    HTTP server  http_server, http_connections, http_stream, http_objects, openapi
+    HTTP server  http_server, http_connections, http_stream, http_objects, request_bodies, openapi
     HTTP client  http_transport, http_client, bandwidth
     Both         http_mapping, sockets, resolver
     Nodes        peer_server, peer_transport, peer_connection, peer_bulk, peer_handshake

@@ -5,7 +5,6 @@ import logging
 import math
 import re
 import ssl
-import time
 from collections.abc import Awaitable, Callable
 from functools import lru_cache, partial
 from typing import Any
@@ -13,12 +12,10 @@ from urllib.parse import parse_qsl, unquote
 
 import msgspec
 
-from roundledger.network.body_items import MAX_UNSCANNED_BYTES, count_items, load_item_counter
+from roundledger.network.body_items import load_item_counter
 from roundledger.network.fair_share import BodyShare
 from roundledger.network.http_connections import (
-    BUFFER_BYTES,
     DEFAULT_RETRY_AFTER_MS,
-    SMALL_BODY_BYTES,
     ClientConnection,
     ClientLimits,
 )
@@ -34,10 +31,10 @@ from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, sen
 from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.listener import ConnectionSource, Listener
 from roundledger.network.openapi import list_public_endpoints
+from roundledger.network.request_bodies import RequestBody
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import (
@@ -66,10 +63,6 @@ from roundledger.protocol.versions import (
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
-# Decoding this many values takes less than 1 ms. An upload has fewer.
-MAX_UNMETERED_ITEM_COUNT = 1024
-# About the size of a short string or a small record, with the reference to it.
-BYTES_PER_DECODED_ITEM = 64
 _RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 _CREDENTIAL_HEADER_KEY = CREDENTIAL_HEADER.lower().encode()
 _VERSION_HEADER_KEY = VERSION_HEADER.lower().encode()
@@ -331,7 +324,7 @@ class HttpServer:
         await ObjectReply(connection, request.digest, read_range, index).send()
 
     async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
-        limits, endpoint = self._limits, binding.endpoint
+        endpoint = binding.endpoint
         if connection.headers.get(_VERSION_HEADER_KEY) != _VERSION_BYTES and endpoint.route:
             _verify_version(connection, is_required=endpoint.route.needs_version)
         if (length_text := connection.headers.get(b"content-length")) is None:
@@ -343,47 +336,18 @@ class HttpServer:
                 f"the body has {body_bytes} bytes; the limit of {endpoint.name} "
                 f"is {binding.max_request_bytes}"
             )
-        share, limit_name = limits.upload_share, "max_upload_bytes"
-        if body_bytes <= SMALL_BODY_BYTES:
-            share, limit_name = limits.small_body_share, "max_small_body_bytes"
-        # The holder and the bytes of each grant of `share`.
-        grants: list[tuple[str, int]] = []
-
-        def reserve_values(byte_count: int) -> None:
-            """It never waits, because the body holds a grant already."""
-            holder = connection.address
-            if (
-                not share.has_capacity(holder)
-                and (name := self._identify_sender(connection)) != holder
-            ):
-                holder = f"{name} decoded"  # The body may hold that key's one reserved grant.
-            if not share.try_acquire(holder, byte_count):
-                raise limits.build_limit_error(connection.address, limit_name)
-            grants.append((holder, byte_count))
-
-        if is_counted := body_bytes > BUFFER_BYTES:
-            if not share.try_acquire(holder := connection.address, body_bytes):
-                holder = self._identify_sender(connection)
-                timeout_ms = limits.settings.stall_timeout_ms
-                if not await share.acquire(holder, body_bytes, timeout_ms=timeout_ms):
-                    raise limits.build_limit_error(connection.address, limit_name)
-            grants.append((holder, body_bytes))
+        body = RequestBody(connection, body_bytes, self._identify_sender)
+        await body.reserve_memory()
         try:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
-            if connection.is_complete and not is_counted:
-                request = decode(connection.take_body(), endpoint.request_type)
-            else:
-                request = await self._read_request(
-                    connection, body_bytes, endpoint.request_type, reserve_values
-                )
+            request = await body.read_request(endpoint.request_type)
             page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:
             raise InvalidRequestError(str(error)) from error
         finally:
-            for grant in grants:
-                share.release(*grant)
+            body.release_memory()
         await send_page(connection, page)
 
     def _find_sender_index(self, connection: ClientConnection) -> ParticipantIndex | None:
@@ -393,36 +357,3 @@ class HttpServer:
     def _identify_sender(self, connection: ClientConnection) -> str:
         index = self._find_sender_index(connection)
         return connection.address if index is None else f"{BodyShare.KEY_PREFIX}{index}"
-
-    async def _read_request(
-        self,
-        connection: ClientConnection,
-        body_bytes: int,
-        request_type: type[Any],
-        reserve_values: Callable[[int], None],
-    ) -> Any:
-        """A body's size does not bound its cost: millions of tiny values decode slowly."""
-        if body_bytes <= BUFFER_BYTES:
-            return decode(await connection.read_body(body_bytes), request_type)
-        limits, address = self._limits, connection.address
-        body = await connection.read_body(body_bytes)
-        scheduler = connection.traffic_class.scheduler
-        if not scheduler.try_start_turn(address):
-            await scheduler.wait_for_turn(address, is_continuation=True)
-        item_count = count_items(body) if body_bytes > MAX_UNSCANNED_BYTES else 0
-        if item_count <= MAX_UNMETERED_ITEM_COUNT:
-            return decode(body, request_type)
-        reserve_values(item_count * BYTES_PER_DECODED_ITEM)
-        if body_bytes <= SMALL_BODY_BYTES:
-            return decode(body, request_type)
-        if not limits.decoding_share.has_capacity(address):
-            await limits.wait_for_decoding_time(address)
-            await scheduler.wait_for_turn(address, is_continuation=True)
-            if not limits.decoding_share.has_capacity(address):
-                raise limits.build_limit_error(address, "max_decoding_ms_per_second")
-        start_seconds = time.thread_time()
-        try:
-            return decode(body, request_type)
-        finally:
-            elapsed_ms = int(1000 * (time.thread_time() - start_seconds))
-            limits.decoding_share.charge_units(address, elapsed_ms)
