@@ -7,19 +7,22 @@ from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.takedowns import awaits_removal, check_pending_rechecks, check_removal
+from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.draws import Recheck
-from roundledger.protocol.entries import FinalSlot, OpenDispute
+from roundledger.protocol.entries import ActivateRevision, FinalSlot, OpenDispute
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
     ChunkRange,
+    Exclusion,
     RemovedChunks,
     RoundReaders,
 )
 from roundledger.server.referee.cases import list_cases
+from tests.audits.script import AuditScript
 from tests.ledger.script import SIGNATURE, LedgerScript
 from tests.support.runs import build_test_run
 
@@ -119,9 +122,29 @@ def test_a_removal_has_one_digest_per_chunk_of_a_text_and_none_for_shards():
     apply_action(state, ExcludeData(RANGES, 2))
     with pytest.raises(RejectedCommandError, match="must have 1 chunk digests"):
         check_removal(state, RemoveData(RemovedChunks(RANGES), ()))
-    state.manifest = SimpleNamespace(recipe=SimpleNamespace(shards=object()))
+    recipe, rules = SimpleNamespace(shards=object()), state.manifest.RULES_BY_REVISION
+    state.manifest = SimpleNamespace(RULES_BY_REVISION=rules, recipe=recipe)
     with pytest.raises(RejectedCommandError, match="must have 0 chunk digests"):
         check_removal(state, REMOVAL)
+
+
+@pytest.mark.parametrize("revision", [2, 3])
+def test_revision_3_takes_a_part_of_the_exclusions_without_added_digests(revision):
+    def is_accepted(ranges, digest_count):
+        try:
+            check_removal(state, RemoveData(RemovedChunks(ranges, (bytes(32),) * digest_count), ()))
+        except RejectedCommandError:
+            return False
+        return True
+
+    (script := AuditScript(1, 1)).apply(ActivateRevision(revision))
+    state, added = script.state, ChunkRange(DATASET_STRIDE_CHUNKS, DATASET_STRIDE_CHUNKS + 5)
+    state.exclusions = (Exclusion(1, (*RANGES, added), 2),)
+    assert is_accepted((*RANGES, added), 6) and not is_accepted((*RANGES, added), 2)
+    assert is_accepted((*RANGES, added), 1) == is_accepted(RANGES, 1) == (revision == 3)
+    assert not is_accepted((ChunkRange(0, 2),), 2) and not is_accepted((), 0)
+    state.removal = REMOVAL
+    assert not is_accepted((added,), 0)
 
 
 def test_exclusions_may_reach_the_last_chunk_and_the_maximum_range_count():

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from roundledger.owner.ordering.signing import Owner
+from roundledger.owner.ordering.signing import Owner, read_order_file
 from roundledger.owner.recovery import history_directory
 from roundledger.owner.setup.creation import create_run, read_text_files
 from roundledger.owner.setup.settings import (
@@ -15,9 +15,12 @@ from roundledger.owner.setup.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.owner.takedown import planner
 from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS
-from roundledger.protocol.orders import AmendTraining
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.orders import AmendTraining, ExcludeData
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.takedowns import ChunkRange
 from roundledger.storage.dataset_shards import open_added_dataset
 from roundledger.storage.stored_dataset import StoredDataset
 from tests.client.scenarios import SMALL_DECODER
@@ -36,7 +39,7 @@ from tests.support.restores import imitate_volume_snapshot
 
 ADDED_TEXT = random.Random(1).randbytes(8_000).hex()
 DOCUMENT = ADDED_TEXT[5000:5100]
-KEPT_TEXT = ADDED_TEXT[:4096] + ADDED_TEXT[8192:]
+KEPT_TEXT = ADDED_TEXT[:4096] + "\0" * 4096 + ADDED_TEXT[8192:]
 
 
 def test_data_add_refuses_files_and_held_out_text_that_the_run_has(tmp_path):
@@ -238,6 +241,12 @@ def check_successor(path):
         with start_volunteer(path, "next-host"):
             wait_for_status(path, lambda status: status["final_round"] >= 2)
         actions = [order.body.action for order in list_orders(path)]
+        (neighbour_path := path.with_name("neighbour")).write_text(ADDED_TEXT[8000:9000])
+        listed = run_json("data", "rounds", path, "--document", neighbour_path)["chunks"]
+    (exclusion,) = (item for item in actions if isinstance(item, ExcludeData))
+    index = DATASET_STRIDE_CHUNKS + 1
+    assert exclusion.ranges == (ChunkRange(index, index + 1),)
+    assert listed == [{"start": index, "stop": index + 2}]
     (dataset,) = (item.change.dataset for item in actions if isinstance(item, AmendTraining))
     stored = open_added_dataset(path / "nodes" / "aggregator-0" / "shards", dataset.spec)
     assert stored.read_range(range(dataset.spec.byte_count)).decode() == KEPT_TEXT
@@ -276,3 +285,36 @@ def test_hand_over_keeps_the_mix_and_refuses_the_excluded_document(mixed, run_pa
         run_json("hand-over", run_path, run_path.with_name("plain"), "--drop-added-data")
     assert not has_text(run_path.with_name("plain"), KEPT_TEXT[:100])
     check_successor(successor)
+
+
+def test_hand_over_refuses_added_data_that_an_ancestor_has_excluded_since(mixed, run_path):
+    second, third = run_path.with_name("second"), run_path.with_name("third")
+    with start_cluster(run_path):
+        run_json("hand-over", run_path, second)
+        run_json("data", "exclude", run_path, "--bytes", "1:8192-12287")
+        with start_cluster(second), start_volunteer(second, "next-host"):
+            wait_for_status(second, lambda status: status["final_round"])
+            assert (
+                "added dataset 1 of the new run" in run_command("hand-over", second, third).stderr
+            )
+            run_json("data", "exclude", second, "--bytes", "1:8192-12287")
+            run_json("hand-over", second, third)
+    assert not has_text(third, ADDED_TEXT[9000:9100])
+
+
+def test_large_exclusion_does_not_block_the_removal_of_a_small_one(run_path, monkeypatch):
+    def has_first_text(text):
+        return text.encode() in (run_path / "nodes/aggregator-0/dataset.txt").read_bytes()
+
+    with start_cluster(run_path):
+        for byte_range in f"1:0-{len(ADDED_TEXT) - 1}", "0-99":
+            run_json("data", "exclude", run_path, "--bytes", byte_range)
+        (order,) = run_json("data", "remove", run_path, "--output", run_path / "order")["orders"]
+        assert len(order["action"]["chunks"]["digests"]) == 1
+        (complete,) = read_order_file(run_path / "order", Owner(run_path).run)
+        run_json("data", "exclude", run_path, "--bytes", f"8192-{7 * 4096 - 1}")
+        monkeypatch.setattr(planner, "MAX_REMOVAL_BYTES", len(encode(complete.body.action)))
+        result = run_command("data", "remove", run_path)
+        assert result.returncode == 1 and "5 chunks of the largest" in result.stderr
+        wait_for_status(run_path, lambda _: not has_first_text(TEXT[:100]))
+        assert has_first_text(TEXT[9000:9100])

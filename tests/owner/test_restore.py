@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from roundledger.cli.orders import query_cluster
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.recovery.history import select_round
@@ -18,6 +19,7 @@ from roundledger.owner.setup.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.owner.takedown.excluded_data import fetch_excluded_data
 from roundledger.protocol.certificates import CertificateEvidence, Cosignature
 from roundledger.protocol.closing import ClosingReason, verify_closing
 from roundledger.protocol.errors import ConfigurationError
@@ -27,6 +29,7 @@ from roundledger.protocol.orders import ExcludeData, Pause
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.server.config import NodeDirectory
 from roundledger.storage.closing_files import PARENT_CLOSING_NAME, read_closing_file
+from roundledger.training.dataset import WholeDataset
 from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
 from roundledger.verify.checkpoints.checkpoint_source import read_source, write_source
 from roundledger.verify.evidence.proof_files import read_proof_file, write_proof_file
@@ -202,6 +205,18 @@ def test_successor_refuses_lost_orders_and_keeps_the_exclusions_of_owner_directo
             assert pause == Pause()
             run_json("resume", lost.new)
             wait_for_status(lost.new, lambda status: status["final_round"])
+        (neighbour_path := lost.root / "neighbour").write_text(TEXT[12_000:13_000])
+        listed = run_json("data", "rounds", lost.new, "--document", neighbour_path)["chunks"]
+        assert listed == [{"start": 2, "stop": 4}]
+        run = Owner(lost.new).run
+        excluded = query_cluster(
+            RunDirectory(lost.new), lambda session: fetch_excluded_data(session, run.manifest)
+        )
+        excluded.check_dataset(
+            WholeDataset((lost.new / "nodes/aggregator-0/dataset.txt").read_bytes())
+        )
+        with pytest.raises(ConfigurationError, match="has excluded data"):  # As `init --from` asks.
+            excluded.check_dataset(WholeDataset(f"new{TEXT}".encode()))
         result = run_command("hand-over", lost.new, lost.root / "third-run")
         assert result.returncode == 1 and "has excluded data" in result.stderr
 

@@ -15,7 +15,9 @@ from roundledger.protocol.orders import AmendSchedule
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks
+from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.storage.closing_files import CLOSING_NAME, PARENT_CLOSING_NAME, read_closing_file
+from roundledger.storage.local_files import write_file
 from roundledger.training.dataset import hash_chunk
 from roundledger.verify.checkpoints.checkpoint_files import load_checkpoint
 from roundledger.verify.exporting.export_directory import open_export
@@ -185,6 +187,26 @@ def test_restored_run_refuses_to_revoke_an_index_that_it_has_not_inherited(root)
     with start_cluster(new):
         assert "name an unredeemed invite by its id" in read_refusal("revoke", new, 1)
         run_json("revoke", new, 0)
+
+
+def test_successor_has_the_archive_and_the_revocations_of_a_further_directory(root):
+    directory, archive = (
+        Owner(root / "run").directory,
+        ArchiveSettings("https://a.invalid", "b", "id"),
+    )
+    for path in directory.nodes_path.glob("*/data"):
+        shutil.rmtree(path)
+    node = directory.get_node_directory("aggregator-0")
+    settings = (config := node.read_config()).settings
+    settings = replace(settings, aggregator=replace(settings.aggregator, archive=archive))
+    node.write_config(replace(config, settings=settings))
+    write_file(node.path / archive.secret_key_file, b"secret", is_secret=True)
+    directory.revoke_certificates([("referee-0", 7)])
+    run_json("restore", root / "backup", root / "new", "--from", directory.path, "--skip-archive")
+    node = (directory := Owner(root / "new").directory).get_node_directory("aggregator-0")
+    assert node.read_config().settings.aggregator.archive == archive
+    assert (node.path / archive.secret_key_file).read_bytes() == b"secret"
+    assert directory.read_revocations() == {("referee-0", 7)}
 
 
 def test_unsigned_list_of_an_export_erases_no_data(root):

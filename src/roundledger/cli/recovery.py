@@ -137,8 +137,10 @@ def restore_run(
             return
         confirm_action(f"Close the run, and continue from round {round_number}", is_confirmed)
         created = restoration.create_successor(successor.path, settings, round_number)
+        for source_directory in restoration.list_directories():  # Each adds what is missing.
+            notes = copy_archive_secrets(source_directory, successor, settings.nodes)
     print_notes(
-        *copy_archive_secrets(owner.directory, successor, settings.nodes),
+        *notes,
         f"The lost run's closing statement is {successor.path / PARENT_CLOSING_NAME}.",
     )
     report_run(created, as_json)

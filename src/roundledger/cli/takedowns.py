@@ -202,12 +202,17 @@ def discard_exclusion(
 def remove_data(
     directory: RunDirectoryArgument,
     output: OutputOption = None,
+    skip_related_runs: Annotated[
+        bool, typer.Option("--skip-related-runs", help="Go on if a parent or successor is silent.")
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
+    from roundledger.client.calls.reader import Reader
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.takedown.shared_mirror import check_mirror_readers
+    from roundledger.protocol.takedowns import merge_exclusions
 
     owner = Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
@@ -221,7 +226,9 @@ def remove_data(
     if (shards := owner.run.manifest.recipe.shards) and shards.url:
         query_cluster(
             owner.directory,
-            lambda session: check_mirror_readers(session, owner.run, action.chunks.ranges),
+            lambda session: check_mirror_readers(
+                session, owner.run, action.chunks.ranges, skips_silent_runs=skip_related_runs
+            ),
         )
         print_notes(
             f"Not erased: {shards.url}. If another run reads that mirror, run `data exclude` and "
@@ -233,7 +240,16 @@ def remove_data(
             f"nothing can compute those {count} contributions again, and the run cannot continue."
         )
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
+    takedowns = query_cluster(owner.directory, lambda session: Reader(session).fetch_takedowns())
     issue_order(directory, action, output, as_json)
+    excluded, ranges = merge_exclusions(takedowns.exclusions), action.chunks.ranges
+    if kept_count := sum(i.stop - i.start for i in excluded) - sum(
+        i.stop - i.start for i in ranges
+    ):
+        raise ConfigurationError(
+            f"{kept_count:,} chunks of the largest exclusions do not fit the order, and are not "
+            "erased; they stay excluded, and a successor lacks them"
+        )
 
 
 def _upload_applied_records(owner: Owner) -> None:

@@ -5,7 +5,7 @@ from itertools import starmap
 
 from roundledger.ledger.amendments import names_slot_level
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.protocol.added_data import get_chunk_indexes
+from roundledger.protocol.added_data import count_text_chunks, get_chunk_indexes
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.orders import ExcludeData, RemoveData
@@ -14,6 +14,7 @@ from roundledger.protocol.takedowns import (
     Exclusion,
     count_kept_chunks,
     merge_exclusions,
+    merge_ranges,
 )
 
 
@@ -47,10 +48,16 @@ def check_exclusion(state: LedgerState, action: ExcludeData) -> None:
 
 def check_removal(state: LedgerState, action: RemoveData) -> None:
     ranges, is_sharded = action.chunks.ranges, state.manifest.recipe.shards is not None
-    if not ranges or ranges != merge_exclusions(state.exclusions):
+    excluded, is_revised = merge_exclusions(state.exclusions), state.rules.removes_in_parts
+    if is_revised and ranges != excluded:
+        includes_earlier = merge_ranges((*state.removed_chunks.ranges, *ranges)) == ranges
+        if not (ranges and includes_earlier and merge_ranges((*excluded, *ranges)) == excluded):
+            raise RejectedCommandError("a removal must name excluded chunks, and all removed ones")
+    elif not ranges or ranges != excluded:
         raise RejectedCommandError("a removal must name exactly the excluded chunks")
     digest_count = 0 if is_sharded else sum(item.stop - item.start for item in ranges)
-    if len(action.chunks.digests) != digest_count:
+    has_short_list = is_revised and len(action.chunks.digests) == count_text_chunks(ranges)
+    if len(action.chunks.digests) != digest_count and (is_sharded or not has_short_list):
         raise RejectedCommandError(f"the removal must have {digest_count} chunk digests")
     if state.final_round < (last_round := state.exclusions[-1].first_round - 1):
         raise RejectedCommandError(f"round {last_round} may read the data and is not final yet")

@@ -56,6 +56,11 @@ def locate_chunk(specs: Sequence[DatasetSpec], chunk_index: int) -> tuple[int, i
     return dataset_index, local_index
 
 
+def count_text_chunks(ranges: Iterable[ChunkRange]) -> int:
+    """Return how many are of a text run's own dataset. Added datasets are always shards."""
+    return sum(item.stop - item.start for item in ranges if item.start < DATASET_STRIDE_CHUNKS)
+
+
 def select_local_ranges(ranges: Iterable[ChunkRange], indexes: range) -> tuple[ChunkRange, ...]:
     """Return the parts of `ranges` that lie in `indexes`, relative to its start."""
     return tuple(

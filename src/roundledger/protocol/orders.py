@@ -182,7 +182,7 @@ class ExcludeData(Record, frozen=True, tag="exclude_data"):
 
 
 class RemoveData(Record, frozen=True, tag="remove_data"):
-    """Erase all excluded chunks. Both fields include those of every earlier removal."""
+    """Erase excluded chunks. Both fields include those of every earlier removal."""
 
     chunks: RemovedChunks
     # By round number. Their updates are kept for good, and nobody can challenge them any more.

@@ -68,6 +68,8 @@ class Rules:
     raises_repeat_rate: bool = False
 
     # From revision 3 on.
+    # A removal can leave out some excluded chunks, and the digests of added datasets.
+    removes_in_parts: bool = False
     # No order shortens the challenge window with which a round has opened or committed.
     keeps_windows: bool = False
     # A final audit needs two passes, and the first one's signer is liable.
@@ -118,6 +120,7 @@ REVISION_2 = replace(
 )
 REVISION_3 = replace(
     REVISION_2,
+    removes_in_parts=True,
     keeps_trials=True,
     exhausts_pending_probations=True,
     repeats_final_audits=True,

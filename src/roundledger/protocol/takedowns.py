@@ -38,7 +38,8 @@ class RemovedChunks(Record, frozen=True):
     """The excluded chunks whose bytes servers and exports no longer hold."""
 
     ranges: ChunkRanges = ()
-    # One per chunk, for the Merkle tree of a text. Empty for shards, which store their proofs.
+    # One per chunk, for the Merkle tree of a text. Shards store their proofs, so a run
+    # on shards has none, and those of added datasets, which come last, are optional.
     digests: tuple[Digest, ...] = ()
 
 

@@ -55,7 +55,7 @@ def test_a_removal_waits_for_the_exclusion_in_the_other_run(runs):
                 run_json("data", "remove", path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent run may be gone for good")
 def test_a_removal_waits_for_a_run_that_is_down(runs):
     run_json("data", "exclude", runs[0], "--bytes", "0-99")
     assert "same dataset_url" in run_command("data", "remove", runs[0]).stderr
+    run_json("data", "remove", runs[0], "--skip-related-runs")

@@ -33,6 +33,7 @@ from roundledger.protocol.takedowns import (
     Exclusion,
     RemovedChunks,
     merge_exclusions,
+    merge_ranges,
 )
 
 
@@ -109,9 +110,12 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
 
 def _is_removable(terms: RunTerms, chunks: RemovedChunks, final_round: int) -> bool:
     """Only excluded chunks are erased, and only once every round that may read them is final."""
+    excluded = merge_exclusions(terms.exclusions)
+    earlier = terms.removal.chunks.ranges if terms.removal else ()
     return (
-        bool(terms.exclusions)
-        and chunks.ranges == merge_exclusions(terms.exclusions)
+        bool(chunks.ranges)
+        and merge_ranges((*excluded, *chunks.ranges)) == excluded
+        and merge_ranges((*earlier, *chunks.ranges)) == chunks.ranges
         and terms.exclusions[-1].first_round <= final_round + 1
     )
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from roundledger.ledger.state import LedgerState
 from roundledger.owner.recovery.sources import Source
-from roundledger.owner.succession.carried_data import carry_datasets
+from roundledger.owner.succession.carried_data import carry_datasets, iterate_kept_chunks
 from roundledger.owner.takedown.documents import (
     has_document_records,
     iterate_document_fingerprints,
@@ -25,10 +25,9 @@ from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs, g
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.orders import AmendTraining
-from roundledger.protocol.recipe import DatasetSpec, Recipe
+from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.takedowns import (
     ChunkRange,
-    contains_chunk,
     list_range_indexes,
     merge_exclusions,
     merge_ranges,
@@ -73,12 +72,12 @@ def list_missing_datasets(state: LedgerState, sources: Sequence[Source]) -> dict
     """Return the index and the first round of each added dataset that the sources lack."""
     ranges = merge_ranges((*merge_exclusions(state.exclusions), *_list_named_ranges(sources)))
     copies = list(_open_added_copies(sources, list_added_specs(state.training_amendments)))
-    first_rounds = {}
+    excluded_indexes, first_rounds = set(list_range_indexes(ranges)), {}
     for amendment in state.training_amendments:
         if dataset := amendment.change.dataset:
             try:
                 for index in get_chunk_indexes(dataset.index, dataset.spec):
-                    if not contains_chunk(ranges, index):
+                    if index not in excluded_indexes:
                         _read_chunk(copies, index)
             except ConfigurationError:
                 first_rounds[dataset.index] = amendment.first_round
@@ -110,7 +109,7 @@ def recover_dataset(
     ranges = merge_ranges(
         ChunkRange(i.start, min(i.stop, limit)) for i in named_ranges if i.start < limit
     )
-    parts = _iterate_parts(recipe, copies, set(list_range_indexes(ranges)))
+    parts = iterate_kept_chunks(spec, ranges, partial(_read_chunk, copies))
     shutil.rmtree(shards_path, ignore_errors=True)
     if recipe.shards:
         text, spec = b"", write_shards(shards_path, parts, recipe.shards)
@@ -119,12 +118,12 @@ def recover_dataset(
         spec = WholeDataset(text, recipe.dataset.chunk_bytes).spec
     first_added = max(DATASET_STRIDE_CHUNKS, count_chunks(recipe.dataset))
     all_ranges = merge_ranges((*ranges, *(i for i in named_ranges if i.start >= first_added)))
-    additions = carry_datasets(
+    additions, added_ranges = carry_datasets(
         training, all_ranges, partial(_read_chunk, copies), shards_path, spec
     )
     chunks = PartialDataset(recipe.dataset, added=added)
     fingerprints = _collect_fingerprints(chunks, copies, all_ranges, owner_paths)
-    return RecoveredDataset(spec, text, ranges, fingerprints, additions)
+    return RecoveredDataset(spec, text, (*ranges, *added_ranges), fingerprints, additions)
 
 
 def _open_copies(sources: Sequence[Source]) -> Iterator[Dataset]:
@@ -142,15 +141,6 @@ def _open_added_copies(sources: Sequence[Source], added: AddedSpecs) -> Iterator
     for stored in (item for source in sources for item in source.datasets if added):
         parts = [open_added_dataset(stored.shards_path, spec) for spec in added]
         yield JoinedDataset([PartialDataset(stored.recipe.dataset), *parts])
-
-
-def _iterate_parts(
-    recipe: Recipe, copies: Sequence[Dataset], excluded_indexes: set[int]
-) -> Iterator[bytes]:
-    spec = recipe.dataset
-    for index in range(count_chunks(spec)):
-        byte_range = range(spec.byte_count)[index * spec.chunk_bytes :][: spec.chunk_bytes]
-        yield bytes(len(byte_range)) if index in excluded_indexes else _read_chunk(copies, index)
 
 
 def _read_chunk(copies: Sequence[Dataset], chunk_index: int) -> bytes:
@@ -186,8 +176,13 @@ def _collect_fingerprints(
     return list(dict.fromkeys(fingerprints))
 
 
-def list_unmatched_datasets(state: LedgerState, sources: Sequence[Source]) -> list[int]:
-    """Return the added datasets with excluded chunks of which no source has the bytes or hashes."""
+def list_unmatched_datasets(
+    state: LedgerState, sources: Sequence[Source], inherited_ranges: tuple[ChunkRange, ...]
+) -> list[int]:
+    """Return the added datasets with excluded chunks of which no source has the bytes or hashes.
+
+    The run was created with the hashes of `inherited_ranges`.
+    """
     first_index = max(DATASET_STRIDE_CHUNKS, count_chunks(state.manifest.recipe.dataset))
     copies = list(_open_added_copies(sources, list_added_specs(state.training_amendments)))
     owner_paths = [source.owner_path for source in sources if source.owner_path]
@@ -203,6 +198,7 @@ def list_unmatched_datasets(state: LedgerState, sources: Sequence[Source]) -> li
             for item in (*merge_exclusions(state.exclusions), *_list_named_ranges(sources))
             if item.start >= first_index
             and not any(has_document_records(path, [item]) for path in owner_paths)
+            and merge_ranges((*inherited_ranges, item)) != inherited_ranges
             and not has_bytes(item)
         }
     )

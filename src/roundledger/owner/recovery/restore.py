@@ -6,6 +6,7 @@ lost history, and cannot certify a second checkpoint for one of its rounds.
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass
 from dataclasses import replace as replace_fields
 from functools import partial
@@ -41,12 +42,13 @@ from roundledger.protocol.closing import ClosingReason, ClosingStatement
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Manifest, ManifestExtensions, Run
-from roundledger.protocol.orders import Action, Pause
+from roundledger.protocol.orders import Action, ExcludeData, Pause
 from roundledger.protocol.probation import ProbationStatus
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
-from roundledger.protocol.takedowns import merge_exclusions
+from roundledger.protocol.takedowns import merge_exclusions, merge_ranges
+from roundledger.server.config import NodeDirectory
 from roundledger.server.replica.admission.credit import build_inheritance
 from roundledger.server.replica.state.summaries import summarize_participant
 from roundledger.storage.closing_files import (
@@ -83,6 +85,10 @@ class Restoration:
     # Called once nothing but its own error can refuse the restore.
     prepare_closing: Callable[[], None] = lambda: None
 
+    def list_directories(self) -> list[RunDirectory]:
+        """Return the owner's run directories and backups, that of `owner` first."""
+        return [RunDirectory(item.owner_path.parent) for item in self.sources if item.owner_path]
+
     def build_settings(self, round_number: int) -> RunSettings:
         """Return the lost run's terms, on its own machines and ports, after `round_number`."""
         state, directory = self.history.state, self.owner.directory
@@ -90,6 +96,11 @@ class Restoration:
             build_successor_settings(self.owner), state.manifest, state.orders
         )
         settings = apply_deployment(settings, directory, [i.body.action for i in state.orders])
+        # An archive is added in the nodes' own files, so an older backup lacks it.
+        drafts = (apply_deployment(settings, item, ()) for item in self.list_directories())
+        tables = settings.nodes, *(item.nodes for item in drafts)
+        nodes = max(tables, key=lambda item: len(item.aggregator.list_archives()))
+        settings = replace(settings, nodes=nodes)
         first_port = settings.cluster.first_port - PORT_OFFSET
         with suppress(ConfigurationError):  # The nodes may have moved to other ports.
             config = directory.get_node_directory(directory.list_replica_names()[0]).read_config()
@@ -149,7 +160,7 @@ class Restoration:
                 actions=self._list_actions(recipe, dataset, has_unknown_exclusions),
             )
             unsigned = UnsignedRun(
-                settings, recipe, self.owner, _select_extensions(state.manifest, recipe)
+                settings, recipe, self._merge_owners(), _select_extensions(state.manifest, recipe)
             )
             self.prepare_closing()
             if not (run_file_path := RunDirectory(path).run_file_path).exists():
@@ -164,6 +175,13 @@ class Restoration:
         with suppress(RoundledgerError, OSError):  # A backup may be read-only.
             update_closing_file(self.owner.directory.path / CLOSING_NAME, closing)
         return Owner(path)
+
+    def _merge_owners(self) -> Owner:
+        """Return `owner` with the certificates that any directory has revoked."""
+        revoked = (item.read_revocations() for item in self.list_directories())
+        owner = copy(self.owner)
+        owner.directory = RunDirectory(owner.directory.path, frozenset().union(*revoked))
+        return owner
 
     def _write_ancestor_closings(self, directory: Path) -> None:
         """A ledger accepts an ancestor's statement once it has that of each nearer one."""
@@ -265,7 +283,10 @@ class Restoration:
                 f"again with `data exclude {self.owner.directory.path} --output FILE` and pass "
                 "--skip-exclusions"
             )
-        dataset_indexes = list_unmatched_datasets(self.history.state, self.sources)
+        orders = NodeDirectory(self.owner.directory.owner_path).read_initial_orders(self.owner.run)
+        actions = (order.body.action for order in orders)
+        inherited = merge_ranges(i for a in actions if isinstance(a, ExcludeData) for i in a.ranges)
+        dataset_indexes = list_unmatched_datasets(self.history.state, self.sources, inherited)
         if dataset_indexes and not self.skips_exclusions:
             raise ConfigurationError(
                 f"the run excluded documents of its added datasets {dataset_indexes}, which no "

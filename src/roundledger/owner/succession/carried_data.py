@@ -1,8 +1,8 @@
-"""Copies a run's added datasets to its successor, without their excluded chunks."""
+"""Copies a run's added datasets to its successor, with zeros in their excluded chunks."""
 
 import asyncio
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,11 +13,12 @@ from roundledger.client.calls.session import Session
 from roundledger.client.download.transfers import Downloader
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.takedown.documents import read_signed_ranges
+from roundledger.owner.takedown.planner import build_exclusion
 from roundledger.owner.takedown.served_shards import open_served_additions
-from roundledger.protocol.added_data import get_chunk_indexes
+from roundledger.protocol.added_data import get_chunk_indexes, select_local_ranges
 from roundledger.protocol.amendments import Training, TrainingChange, list_added_specs
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import AmendTraining
+from roundledger.protocol.orders import Action, AmendTraining
 from roundledger.protocol.recipe import DatasetSpec, Recipe
 from roundledger.protocol.takedowns import (
     ChunkRange,
@@ -25,8 +26,8 @@ from roundledger.protocol.takedowns import (
     merge_exclusions,
     merge_ranges,
 )
-from roundledger.storage.dataset_shards import write_added_dataset
-from roundledger.training.dataset import JoinedDataset, PartialDataset
+from roundledger.storage.dataset_shards import open_added_dataset, write_added_dataset
+from roundledger.training.dataset import Dataset, JoinedDataset, PartialDataset
 
 
 def carry_datasets(
@@ -35,20 +36,44 @@ def carry_datasets(
     read_chunk: Callable[[int], bytes],
     shards_path: Path,
     first_spec: DatasetSpec,
-) -> list[AmendTraining]:
-    """Write them to the `shards_path` of a run on `first_spec`, and return its first orders."""
+) -> tuple[list[AmendTraining], tuple[ChunkRange, ...]]:
+    """Write them to the `shards_path` of a run on `first_spec`.
+
+    Return that run's first orders, and the chunks that it must exclude. Every byte keeps its
+    offset, so a takedown still finds what an excluded chunk has cut from a document.
+    """
     for path in shards_path.glob("added-*"):
         shutil.rmtree(path)
-    specs, actions, excluded = [first_spec], [], set(list_range_indexes(excluded_ranges))
+    specs, actions, new_ranges = [first_spec], [], list[ChunkRange]()
     for dataset in (item.change.dataset for item in training if item.change.dataset):
         indexes = get_chunk_indexes(dataset.index, dataset.spec)
-        parts = (read_chunk(index) for index in indexes if index not in excluded)
+        ranges = select_local_ranges(excluded_ranges, indexes)
+        if ranges == (ChunkRange(0, len(indexes)),):
+            continue
+        parts = iterate_kept_chunks(dataset.spec, ranges, read_chunk, indexes.start)
         spec = write_added_dataset(shards_path, parts, first_spec.chunk_bytes)
         if spec and spec not in specs:
             change = TrainingChange(dataset=replace(dataset, index=len(specs), spec=spec))
+            start = get_chunk_indexes(len(specs), spec).start
+            new_ranges += (ChunkRange(start + item.start, start + item.stop) for item in ranges)
             specs.append(spec)
             actions.append(AmendTraining(change))
-    return actions
+    return actions, tuple(new_ranges)
+
+
+def iterate_kept_chunks(
+    spec: DatasetSpec,
+    excluded_ranges: Sequence[ChunkRange],
+    read_chunk: Callable[[int], bytes],
+    first_index: int = 0,
+) -> Iterator[bytes]:
+    """Yield zeros for `excluded_ranges`, which are relative to `first_index`."""
+    excluded_indexes = set(list_range_indexes(excluded_ranges))
+    for index, offset in enumerate(range(0, spec.byte_count, spec.chunk_bytes)):
+        if index in excluded_indexes:
+            yield bytes(min(spec.chunk_bytes, spec.byte_count - offset))
+        else:
+            yield read_chunk(first_index + index)
 
 
 @dataclass
@@ -57,7 +82,7 @@ class CarriedDatasets:
 
     recipe: Recipe
     shards_path: Path
-    actions: list[AmendTraining] = field(default_factory=list)
+    actions: list[Action] = field(default_factory=list)
     _copied: object = None
 
     async def update_copies(
@@ -83,7 +108,7 @@ class CarriedDatasets:
             downloader = Downloader(session, manifest)
             parts = open_served_additions(downloader, directory.shards_path, added, ranges)
             source = JoinedDataset([PartialDataset(manifest.recipe.dataset), *parts])
-            self.actions = await asyncio.to_thread(
+            additions, new_ranges = await asyncio.to_thread(
                 carry_datasets,
                 takedowns.training,
                 ranges,
@@ -91,7 +116,14 @@ class CarriedDatasets:
                 self.shards_path,
                 self.recipe.dataset,
             )
+            self.actions = [*additions]
+            if new_ranges:
+                self.actions.append(build_exclusion(self.recipe, new_ranges))
             self._copied = added, ranges
+
+    def open_datasets(self) -> list[Dataset]:
+        added = (item.change.dataset for item in self.actions if isinstance(item, AmendTraining))
+        return [open_added_dataset(self.shards_path, item.spec) for item in added if item]
 
 
 def _identify_tokens(recipe: Recipe) -> object:

@@ -49,6 +49,7 @@ from roundledger.owner.takedown.documents import (
     read_signed_ranges,
 )
 from roundledger.owner.takedown.excluded_data import (
+    ExcludedDataError,
     check_fingerprints,
     fetch_excluded_data,
     name_unconfirmed_records,
@@ -245,7 +246,8 @@ class Predecessor:
                 for dataset in successor.datasets:
                     check = partial(excluded.check_dataset, dataset)
                     await check_unless_shared(check, *source, saved)
-                if not has_document_records(owner_path, merge_exclusions(excluded.exclusions)):
+                own_ranges = set(merge_exclusions(excluded.exclusions)) - {*excluded.zeroed_ranges}
+                if not has_document_records(owner_path, list(own_ranges)):
                     self.report_progress(
                         "Not checked: excluded documents outside a whole excluded chunk, because "
                         f"{owner_path} lacks their hashes. Repeat `data exclude` for them."
@@ -286,6 +288,15 @@ class Predecessor:
             successor.fingerprints.update(
                 await inherited.check_dataset(dataset, successor.recipe, self.skips_exclusions)
             )
+        for index, dataset in enumerate(successor.carried.open_datasets(), 1):
+            try:
+                await inherited.check_dataset(dataset, successor.recipe, self.skips_exclusions)
+            except ExcludedDataError as error:
+                raise ConfigurationError(
+                    f"an ancestor has excluded data that added dataset {index} of the new run "
+                    f"would hold, at about byte {min(error.offsets.values()):,}; repeat that `data "
+                    "exclude` in the old run, or pass --drop-added-data"
+                ) from error
         for note in inherited.notes:
             self.report_progress(note)
 

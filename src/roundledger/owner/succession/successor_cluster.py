@@ -130,7 +130,9 @@ def _copy_archive_secret(
     access_key = archive.endpoint_url, archive.access_key_id
     for name in NodeRole.AGGREGATOR.select_names(new.read_urls().urls):
         target = (new.nodes_path / name / file_name).resolve()
-        nodes = (old.nodes_path / name, *sorted(old.nodes_path.glob("aggregator-*")))
+        # A removed node's secret may have been replaced since.
+        paths = (old.nodes_path / name, *sorted(old.nodes_path.glob("aggregator-*")))
+        nodes = sorted(paths, key=lambda path: path.name not in old.read_urls().urls)
         for node in nodes if target.is_relative_to(new.path.resolve()) else ():
             with suppress(ConfigurationError):
                 owned = NodeDirectory(node).read_config().settings.aggregator.list_archives()

@@ -20,7 +20,12 @@ from roundledger.owner.takedown.fingerprints import (
     find_fingerprints,
 )
 from roundledger.owner.takedown.sealed_fingerprints import download_records
-from roundledger.owner.takedown.search import ChunkDecoder, find_occurrences
+from roundledger.owner.takedown.search import (
+    ChunkDecoder,
+    find_occurrences,
+    is_zeroed,
+    select_zeroed_ranges,
+)
 from roundledger.owner.takedown.signed_removals import read_saved_digests
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -117,6 +122,8 @@ class ExcludedData:
     served_indexes: list[int]
     removed: RemovedChunks
     exclusions: tuple[Exclusion, ...] = ()
+    # The excluded chunks that the run has inherited as zeros.
+    zeroed_ranges: tuple[ChunkRange, ...] = ()
 
     def list_document_fingerprints(self, owner_path: Path) -> list[Fingerprint]:
         ranges = (*merge_exclusions(self.exclusions), *read_signed_ranges(owner_path))
@@ -139,7 +146,7 @@ class ExcludedData:
 
     def _find_erased_copies(self, dataset: Dataset) -> Iterator[_Copy]:
         """The bytes before and after an erased range tell where its copy would be."""
-        spec, ranges = self.chunks.spec, self.removed.ranges
+        spec, ranges = self.chunks.spec, merge_ranges((*self.removed.ranges, *self.zeroed_ranges))
         # By pattern: the erased range, and the offset of its start from the pattern's.
         patterns, anchors = list[bytes](), list[tuple[ChunkRange, int]]()
         for item in ranges:
@@ -150,22 +157,27 @@ class ExcludedData:
             if item.stop < span.stop:
                 patterns.append(self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES])
                 anchors.append((item, (item.start - item.stop) * spec.chunk_bytes))
-        digests = dict(zip(list_range_indexes(ranges), self.removed.digests, strict=False))
+        digests = dict(
+            zip(list_range_indexes(self.removed.ranges), self.removed.digests, strict=False)
+        )
+        zero_digest = hash_chunk(bytes(spec.chunk_bytes))
+        digests = {index: digest for index, digest in digests.items() if digest != zero_digest}
         for pattern_index, found in find_occurrences(dataset, patterns) if patterns else ():
             item, distance = anchors[pattern_index]
             start, span = found.start + distance, self.chunks.get_dataset_indexes(item.start)
-            if digests:
-                for index in range(item.start, item.stop):
-                    data = self._read_chunk(dataset, start, item, index)
-                    if len(data) >= CONTEXT_BYTES and hash_chunk(data) == digests[index]:
-                        yield (
-                            build_fingerprint(data),
-                            start + (index - item.start) * spec.chunk_bytes,
-                        )
-            # The removal of shards has no digests, so only an unchanged length shows the data.
-            elif (distance > 0 or (start, item.start) == (0, span.start)) and item.stop < span.stop:
+            indexes = range(item.start, item.stop)
+            for index in filter(digests.__contains__, indexes):
+                data = self._read_chunk(dataset, start, item, index)
+                if len(data) >= CONTEXT_BYTES and hash_chunk(data) == digests[index]:
+                    yield build_fingerprint(data), start + (index - item.start) * spec.chunk_bytes
+            # Removed shards and zeros have no digests, so only an unchanged length shows the data.
+            unknown = (
+                self._read_chunk(dataset, start, item, i) for i in indexes if i not in digests
+            )
+            if (distance > 0 or (start, item.start) == (0, span.start)) and item.stop < span.stop:
                 following = self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES]
-                if self._read_chunk(dataset, start, item, item.stop).startswith(following):
+                has_length = self._read_chunk(dataset, start, item, item.stop).startswith(following)
+                if has_length and not all(map(is_zeroed, unknown)):
                     yield None, start
 
     def _read_chunk(self, dataset: Dataset, start: int, erased: ChunkRange, index: int) -> bytes:
@@ -230,8 +242,10 @@ async def fetch_excluded_data(
     if absent := await collect_chunks(downloader, chunks, indexes, shards_path):
         ranges = (ChunkRange(index, index + 1) for index in absent)
         removed = RemovedChunks(merge_ranges((*removed.ranges, *ranges)))
-    neighbours = {index for item in removed.ranges for index in (item.start - 1, item.stop)}
+    indexes = list(filter(chunks.has_chunk, indexes))
+    zeroed = select_zeroed_ranges(chunks, indexes)
+    erased = merge_ranges((*removed.ranges, *zeroed))
+    neighbours = {index for item in erased for index in (item.start - 1, item.stop)}
     await downloader.fill_chunks(chunks, filter(chunks.get_dataset_indexes, neighbours))
-    return ExcludedData(
-        chunks, list(filter(chunks.has_chunk, indexes)), removed, takedowns.exclusions
-    )
+    served_indexes = sorted(set(indexes).difference(list_range_indexes(zeroed)))
+    return ExcludedData(chunks, served_indexes, removed, takedowns.exclusions, zeroed)

@@ -8,7 +8,12 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from roundledger.owner.takedown.search import SEARCH_BATCH_CHUNKS, ChunkDecoder, normalize_text
+from roundledger.owner.takedown.search import (
+    SEARCH_BATCH_CHUNKS,
+    ChunkDecoder,
+    is_zeroed,
+    normalize_text,
+)
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.takedowns import list_range_indexes
@@ -71,7 +76,11 @@ def select_edge_digests(fingerprints: Iterable[Fingerprint]) -> set[Digest]:
 
 def build_fingerprints(dataset: Dataset, chunk_indexes: Sequence[int]) -> list[Fingerprint]:
     chunks = (dataset.get_chunk(index).data for index in chunk_indexes)
-    return [build_fingerprint(data) for data in chunks if len(data) >= MIN_CHUNK_BYTES]
+    return [
+        build_fingerprint(data)
+        for data in chunks
+        if len(data) >= MIN_CHUNK_BYTES and not is_zeroed(data)
+    ]
 
 
 def save_fingerprints(directory: Path, fingerprints: Sequence[Fingerprint]) -> None:

@@ -33,7 +33,14 @@ from roundledger.owner.takedown.signed_removals import (
     read_saved_digests,
     save_removal,
 )
-from roundledger.protocol.added_data import DATASET_STRIDE_CHUNKS, AddedSpecs, get_byte_offsets
+from roundledger.protocol.added_data import (
+    DATASET_STRIDE_CHUNKS,
+    AddedSpecs,
+    count_text_chunks,
+    get_byte_offsets,
+    get_chunk_indexes,
+    select_local_ranges,
+)
 from roundledger.protocol.amendments import list_added_specs
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.api.stripes import (
@@ -43,7 +50,8 @@ from roundledger.protocol.api.stripes import (
     ObjectRead,
     UpdatesRead,
 )
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import DIGEST_BYTES, Digest
+from roundledger.protocol.encoding import MEBIBYTE, encode
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.groups import format_aggregator_names
 from roundledger.protocol.history import Offence
@@ -76,6 +84,8 @@ from roundledger.training.dataset import (
 from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
 
+# Replicas take an order of 1 MiB, with its signatures.
+MAX_REMOVAL_BYTES = MEBIBYTE - 1024
 MAX_DOCUMENT_BYTES = 64 * 1024**2
 _ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
 
@@ -193,7 +203,8 @@ class TakedownPlanner:
     async def _find_documents(
         self, paths: Sequence[Path], text_field: str, includes_erased: bool
     ) -> list[range]:
-        recipe, removed = self._manifest.recipe, (await self._fetch_takedowns()).removed
+        recipe, takedowns = self._manifest.recipe, await self._fetch_takedowns()
+        removed, excluded = takedowns.removed, merge_exclusions(takedowns.exclusions)
         dataset: Dataset
         decode_chunk, decode_added_chunk, lost = None, None, dict[int, Digest]()
         # The index of a document, and another form of it.
@@ -213,7 +224,8 @@ class TakedownPlanner:
             decode_chunk, decode_added_chunk = text.decode_chunk, text.decode_added_chunk
         else:
             if lost := await self._find_lost_removals(removed):
-                removed = build_removed_chunks(map_digests(removed) | lost)
+                known = build_removed_chunks(map_digests(removed) | lost)
+                removed = replace(known, ranges=merge_ranges((*removed.ranges, *known.ranges)))
             dataset = await self._downloader.fetch_text(self._spec, removed)
             texts = [read_file(path, MAX_DOCUMENT_BYTES) for path in paths]
             groups = [[normalize_text(item).strip()] for item in texts]
@@ -235,18 +247,22 @@ class TakedownPlanner:
             for part_index, part in enumerate(parts):
                 decode = decode_added_chunk if part_index else decode_chunk
                 start = get_byte_offsets(part_index, part.spec).start
-                for index, item in find_occurrences(part, searched, decode, includes_erased):
+                ranges = select_local_ranges(excluded, get_chunk_indexes(part_index, part.spec))
+                for index, item in find_occurrences(
+                    part, searched, decode, includes_erased, ranges
+                ):
                     yield indexes[index], range(start + item.start, start + item.stop)
 
         occurrences = await asyncio.to_thread(set, search_datasets())
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
         # The document of an ancestor's takedown need not be in this run's dataset.
-        if absent and not removed.ranges and (occurrences or not self._manifest.parent):
+        has_erased = removed.ranges or (excluded and self._manifest.parent)
+        if absent and not has_erased and (occurrences or not self._manifest.parent):
             raise ConfigurationError(
                 f"{names[absent[0]]} is not in the dataset; it must match exactly"
             )
-        if includes_erased and removed.ranges and not absent:
+        if includes_erased and has_erased and not absent:
             self.report_note("Not searched: copies that lie wholly in erased chunks (--bytes).")
         for index in absent:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
@@ -317,12 +333,12 @@ class TakedownPlanner:
         It saves the fingerprints of those chunks, for the check of a successor's dataset.
         """
         takedowns = await self._fetch_takedowns()
-        if not (ranges := merge_exclusions(takedowns.exclusions)):
+        if not takedowns.exclusions:
             raise ConfigurationError("nothing is excluded; run `roundledger data exclude` first")
         last_round = takedowns.exclusions[-1].first_round - 1
         if (await self._reader.fetch_status()).final_round < last_round:
             raise ConfigurationError(f"round {last_round} is not final yet; try again once it is")
-        readers = await self.list_readers(ranges)
+        ranges, readers = await self._select_removed_ranges(takedowns)
         for item in readers:
             await self._require_stored_updates(RoundNumber(item.round_number))
         previous, dataset = takedowns.removed, self._create_cache()
@@ -341,9 +357,31 @@ class TakedownPlanner:
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))
         digests |= {index: hash_chunk(dataset.get_chunk(index).data) for index in new_indexes}
-        chunks = RemovedChunks(ranges, tuple(digests[index] for index in indexes))
-        save_removal(self._directory.owner_path, chunks)
-        return RemoveData(chunks, tuple(readers))
+        save_removal(self._directory.owner_path, {i: digests[i] for i in indexes if i in digests})
+        text_digests = tuple(digests[index] for index in indexes[: count_text_chunks(ranges)])
+        return RemoveData(RemovedChunks(ranges, text_digests), tuple(readers))
+
+    async def _select_removed_ranges(
+        self, takedowns: Takedowns
+    ) -> tuple[tuple[ChunkRange, ...], list[RoundReaders]]:
+        """Return them with their readers. A large exclusion must not block a small one."""
+        removed = takedowns.removed.ranges
+        pending = [
+            i for i in takedowns.exclusions if merge_ranges((*removed, *i.ranges)) != removed
+        ]
+        pending.sort(key=lambda item: sum(i.stop - i.start for i in item.ranges))
+        while True:
+            ranges = merge_ranges((*removed, *merge_exclusions(pending)))
+            readers = await self.list_readers(ranges)
+            digest_count = 0 if self._manifest.recipe.shards else count_text_chunks(ranges)
+            chunks = RemovedChunks(ranges, (bytes(DIGEST_BYTES),) * digest_count)
+            if (byte_count := len(encode(RemoveData(chunks, tuple(readers))))) <= MAX_REMOVAL_BYTES:
+                return ranges, readers
+            if not (pending := pending[:-1]):
+                raise ConfigurationError(
+                    f"the removal would have {byte_count:,} bytes, and an order has at most "
+                    f"{MAX_REMOVAL_BYTES:,}; the data stays excluded, and a successor lacks it"
+                )
 
     async def list_proof_indexes(self, removal: RemoveData) -> list[int]:
         """Return the log indexes of the verdicts whose fraud proofs can hold removed data."""

@@ -4,10 +4,15 @@ import codecs
 import re
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate
 
 from roundledger.protocol.added_data import select_local_ranges
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    list_range_indexes,
+    merge_ranges,
+)
 from roundledger.training.dataset import Dataset, count_chunks
 
 SEARCH_BATCH_CHUNKS = 1024
@@ -84,8 +89,17 @@ class _PatternIndex:
         return self._unindexed.union(*map(self._by_block.__getitem__, blocks))
 
 
-def _list_intact_ranges(dataset: Dataset) -> list[range]:
-    erased = select_local_ranges(dataset.removed.ranges, range(count_chunks(dataset.spec)))
+def is_zeroed(data: bytes) -> bool:
+    """A successor's dataset has zeros in the chunks that its parent had excluded."""
+    return not data.strip(b"\0")
+
+
+def select_zeroed_ranges(dataset: Dataset, chunk_indexes: Iterable[int]) -> tuple[ChunkRange, ...]:
+    zeroed = (index for index in chunk_indexes if is_zeroed(dataset.get_chunk(index).data))
+    return merge_ranges(ChunkRange(index, index + 1) for index in zeroed)
+
+
+def _list_intact_ranges(dataset: Dataset, erased: Sequence[ChunkRange]) -> list[range]:
     starts = [0, *(item.stop for item in erased)]
     stops = [*(item.start for item in erased), count_chunks(dataset.spec)]
     return list(filter(None, map(range, starts, stops)))
@@ -94,6 +108,7 @@ def _list_intact_ranges(dataset: Dataset) -> list[range]:
 def _search_chunks(
     dataset: Dataset,
     indexes: range,
+    erased: Sequence[ChunkRange],
     index: _PatternIndex,
     decode_chunk: ChunkDecoder | None,
     includes_erased: bool,
@@ -102,7 +117,6 @@ def _search_chunks(
     chunk_bytes, overlap_bytes = dataset.spec.chunk_bytes, max(map(len, patterns))
     is_end_cut = indexes.stop < count_chunks(dataset.spec)
     # The bounds of `indexes` together with the erased ranges on either side.
-    erased = dataset.removed.ranges
     first_byte = chunk_bytes * next(
         (item.start for item in erased if item.stop == indexes.start), indexes.start
     )
@@ -157,12 +171,17 @@ def find_occurrences(
     patterns: Sequence[bytes],
     decode_chunk: ChunkDecoder | None = None,
     includes_erased: bool = False,
+    excluded_ranges: Sequence[ChunkRange] = (),
 ) -> Iterator[tuple[int, range]]:
     """Yield the index of a pattern and a byte range that holds it, or what an erasure left of it.
 
     With `decode_chunk(index, data)`, its results are searched, and each range is of whole chunks.
     With `includes_erased`, the range of a fragment also covers the erased part that it implies.
+    A chunk of `excluded_ranges` that holds only zeros counts as erased.
     """
     index = _PatternIndex(patterns)
-    for indexes in _list_intact_ranges(dataset):
-        yield from _search_chunks(dataset, indexes, index, decode_chunk, includes_erased)
+    removed = select_local_ranges(dataset.removed.ranges, range(count_chunks(dataset.spec)))
+    stored = sorted({*list_range_indexes(excluded_ranges)}.difference(list_range_indexes(removed)))
+    erased = merge_ranges((*removed, *select_zeroed_ranges(dataset, stored)))
+    for indexes in _list_intact_ranges(dataset, erased):
+        yield from _search_chunks(dataset, indexes, erased, index, decode_chunk, includes_erased)

@@ -12,6 +12,8 @@ from roundledger.protocol.takedowns import (
 )
 from roundledger.storage.local_files import read_record_file, write_record_file
 
+# Keeps a file below the limit of `read_record_file`.
+DIGESTS_PER_FILE = 262_144
 _FILE_KIND = "removal"
 
 
@@ -25,9 +27,12 @@ def build_removed_chunks(digests: Mapping[int, Digest]) -> RemovedChunks:
     return RemovedChunks(ranges, tuple(digests[index] for index in sorted(digests)))
 
 
-def save_removal(directory: Path, removed: RemovedChunks) -> None:
-    name = hash_values("removal", removed).hex()[:16]
-    write_record_file(directory / f"removal-{name}.bin", _FILE_KIND, removed)
+def save_removal(directory: Path, digests: Mapping[int, Digest]) -> None:
+    items = sorted(digests.items())
+    for start in range(0, len(items), DIGESTS_PER_FILE):
+        removed = build_removed_chunks(dict(items[start : start + DIGESTS_PER_FILE]))
+        name = hash_values("removal", removed).hex()[:16]
+        write_record_file(directory / f"removal-{name}.bin", _FILE_KIND, removed)
 
 
 def read_saved_digests(directory: Path) -> dict[int, Digest]:
