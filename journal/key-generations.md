@@ -26,10 +26,12 @@ previous one plus 1 if that is higher. The transition is unchanged.
 `submit --sign-again` read the ledger's orders. These were only read.
 
 **Cost.** The owner's clock matters after a restore: a rotation is refused until that clock has passed the lost one's generation. If that one was wrongly far ahead,
-delete the nodes' `key-generation.*` and the volunteers' `*.generations`. A rotation by release 0.2.0 has no generation until it is repeated.
+the client's error names it, and `amend keys --after-generation` exceeds it, so no volunteer has to act. A rotation by release 0.2.0 has no generation until it is repeated.
 Nodes whose data is restored too cannot know of a rotation.
 
 **No fix exists** for volunteers that have seen a lost generation from the future. The other computer has no trace of it, so it issues the certificates that it would also have issued
 before that rotation. In that order of events they are the leaked ones, which a volunteer must refuse. Only a correct clock on every volunteer could reject the future generation, and none is required.
+
+A refusal to rotate while the clock is ahead of the replicas' was rejected: a rotation must work offline, and a replica's wrong clock must not keep a leaked key valid.
 
 **Tests.** `tests/owner/test_key_generations.py` and `test_certificate_revocation.py`.

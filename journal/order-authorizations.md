@@ -28,6 +28,9 @@ supersedes every file, whatever the clock showed.
 the same bytes. A file with a number from the future is likewise, once that time has come, one that an offline copy of `owner/` has just signed. The two tests for
 this in `tests/owner/test_restore_limits.py` are expected to fail.
 
+Two further ideas were checked, and not built. A refusal to sign while the clock is ahead of a replica's misses order files, which are signed offline, and a replica's wrong clock would
+block a revocation. An expiry in rounds needs a field in a signed record, and a restored ledger is back at a round in which the file was valid. `restore` is not affected, because its successor has another run id.
+
 **Cost.** 64 bytes per order file and request, numbers of 16 digits, and `submit` of earlier releases cannot read new files.
 
 **Tests.** `tests/owner/test_order_authorization.py`. On real processes, the original case passes, and an order file and a `resume` of 0.2.0 applied before and after new orders.

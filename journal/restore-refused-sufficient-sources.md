@@ -11,6 +11,9 @@
 | `backup` refused a new ext4 volume | It counted `lost+found` | `list_visible_paths` | `test_backup_on_a_new_volume_replaces_the_run_directory` |
 | With only a backup, the owner could not invite, add a server or replace a key | It lacked `peers.pem`, `ca.pem` and the node orders, and the dataset in a node's directory | They are copied, and a new aggregator takes the backup's dataset | The same |
 
+An independent test of the operator's tools found that only the first argument's archive was read, which closed a run at round 7 of 61. The successor now also takes the buckets, their keys
+and the revoked certificates from every directory (`test_successor_has_the_archive_and_the_revocations_of_a_further_directory`).
+
 A backup still has no replica's keys, so `servers add replica` asks for the directory of any replica.
 
 **Cost.** A round without a certificate takes one more replay of the ledger for each use.

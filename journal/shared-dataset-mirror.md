@@ -25,3 +25,6 @@ That costs a few requests per linked run, and a timeout for a silent one. The te
 
 **Open.** A run that is down looks like one that is gone for good, which must not prevent a takedown. A run that `init --from` created is unknown to its parent, and its parent can be a stranger's.
 The owner erases the mirror with other tools, so nothing else can refuse. Those cases have only a note, and `test_a_removal_waits_for_a_run_that_is_down` is expected to fail.
+
+**Later.** The project's list of known issues noted that a closing statement now tells a run that is gone from one that is down. `data remove` skips the closed ancestors, and refuses while any other linked run
+is silent, unless the owner passes `--skip-related-runs`. It also follows a successor that was restored. `test_a_removal_waits_for_a_run_that_is_down` now passes. Runs that no hand-over links stay unknown.

@@ -99,3 +99,9 @@ def test_rotation_exceeds_a_lost_one_whose_clock_was_ahead(
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     run_json("amend", "keys", restored.path, "aggregator-0")
     assert read_key_generation(restored) > read_key_generation(original)
+
+
+def test_rotation_exceeds_the_generation_that_a_client_names(owners):
+    directory, lost_generation = owners[1].directory, time.time_ns() // 10**6 + 86_400_000
+    run_json("amend", "keys", directory.path, "aggregator-0", "--after-generation", lost_generation)
+    assert read_key_generation(directory) > lost_generation

@@ -153,6 +153,9 @@ def replace_node_keys(
     directory: RunDirectoryArgument,
     node: _NodeArgument,
     output: Annotated[Path | None, typer.Option(help=f"{_ORDER_FILE_HELP} Replicas only.")] = None,
+    after_generation: Annotated[
+        int, typer.Option(min=0, max=2**52, help="The key generation that a client's error names.")
+    ] = 0,
     as_json: JsonOption = False,
 ) -> None:
     """Replace the keys of a node whose directory leaked, and name the secrets that remain."""
@@ -168,7 +171,8 @@ def replace_node_keys(
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     prepare_signing(owner, output)
     with owner.lock_files():
-        actions, generation = rotate_node_keys(owner, node), read_key_generation(owner.directory)
+        actions = rotate_node_keys(owner, node, after_generation)
+        generation = read_key_generation(owner.directory)
     owner.save_number("key-generation", generation)
     print_notes(*(f"Not replaced: {item}" for item in list_kept_secrets(node)))
     if actions and output:

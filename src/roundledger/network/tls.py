@@ -185,7 +185,8 @@ def _create_checking_class(trust: ServerTrust) -> type[ssl.SSLObject]:
                 _refuse_certificate(f"the owner has removed {node_name} from the run")
             if self._server.generation < min_generation:
                 _refuse_certificate(
-                    f"`amend keys` has replaced this certificate of {self._server.node_name}"
+                    f"`amend keys` has replaced this certificate of {self._server.node_name} "
+                    f"by one of key generation {min_generation}"
                 )
 
     return CheckingObject

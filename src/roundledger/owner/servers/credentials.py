@@ -95,7 +95,7 @@ def rotate_beacon(owner: Owner) -> ReplaceBeacon:
     return ReplaceBeacon(beacon.commitment)
 
 
-def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
+def rotate_node_keys(owner: Owner, node_name: str, lost_generation: int = 0) -> list[Action]:
     """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
     replica_names = NodeRole.REPLICA.select_names(directory.read_urls().urls)
@@ -112,7 +112,7 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
         hosts[node_name] = hosts[node_name] if _is_proxy(directory, node_name, host) else host
     # A restored directory lacks the latest generation, and another computer has only its clock.
     latest = max(read_key_generation(directory), owner.read_saved_number("key-generation"))
-    generation = max(latest + 1, time.time_ns() // 1_000_000)
+    generation = max(latest + 1, lost_generation + 1, time.time_ns() // 1_000_000)
     # It can also hold other nodes' keys that have leaked and been replaced since.
     issue_server_identities(directory, owner.create_authority(generation), hosts)
     # Only urls.toml lists a node that another copy of the run directory has added.
