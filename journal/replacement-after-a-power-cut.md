@@ -15,5 +15,9 @@ each peer only once, so it missed those that started a moment later.
 - A peer without a confirmed state gives its stored snapshot, which a majority confirmed before it was written. It does not while it has a conflict with another log, or lacks those entries.
 - It serves the outline of entries that an earlier process knew to be committed.
 - A replica that has never committed repeats the request until the peers that a majority needs have answered. It could commit nothing without them.
+- It copies the entries before the snapshot only once it has rejoined. With the first three changes alone, the case still failed: after 61 s on its link of 4 Mbit/s, the replica had copied 13 MB of old entries,
+  and only 10 of the 17 MB that the quorum waited for.
+
+The wait is now that for the snapshot and the entries from the start of its segment, whatever the run's age.
 
 **Test.** `test_replacement_after_a_power_cut_starts_from_a_stored_snapshot` in `tests/replica/test_voter_changes.py`.

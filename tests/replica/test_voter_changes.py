@@ -22,11 +22,12 @@ from roundledger.protocol.api.restores import PRESENT_CERTIFICATE, PresentReques
 from roundledger.protocol.certificates import Cosignature, Cosigned
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.orders import Order, Pause, Withdraw
+from roundledger.protocol.orders import HandOver, Order, Pause, Withdraw
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.server.node_table import write_node_set
 from roundledger.server.replica.leader import related_runs
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES
+from roundledger.server.replica.log.reader import LogReader
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.verify.evidence.certificates import verify_certificate
 from tests.simulation.cluster import SimulatedCluster
@@ -297,6 +298,42 @@ async def test_descendant_logs_a_withdrawal_after_its_parent_has_replaced_every_
     )
 
 
+async def replace_replicas_behind_successor(parent):
+    """Return a successor that starts only once every replica that it knows is removed."""
+    finalization = (await parent.finalize_round()).finalization
+    await parent.issue_action(HandOver(("https://child.invalid",), system_roots=False))
+    await parent.wait_for_state(lambda state: state.is_run_complete)
+    urls = {f"https://replica-{index}.invalid": f"replica-{index}" for index in range(5)}
+    keyed_run = build_successor(parent.keyed_run, finalization, list(urls)[:3])
+    child = ChangingCluster(parent.loop, keyed_run)
+    child.related_nodes = {url: (parent.network, name) for url, name in urls.items()}
+    for name in "replica-3", "replica-4":
+        await parent.add_voter(name)
+    for name in "replica-0", "replica-1", "replica-2":
+        await parent.changer.remove_node(name)
+        del child.related_nodes[f"https://{name}.invalid"]
+    child.start_nodes()
+    return child
+
+
+@simulate
+async def test_successor_learns_the_replicas_that_it_has_missed(parent):
+    child = await replace_replicas_behind_successor(parent)
+    parent.related_nodes["https://child.invalid"] = child.network, "replica-0"
+    await child.wait_for_state(lambda state: state.related.ancestors[0].status, timeout_ms=30_000)
+    await parent.issue_action(withdrawal := Withdraw(1, None, "wrong data", None, None))
+    await child.wait_for_state(
+        lambda state: withdrawal in state.related.ancestors[0].status.withdrawals, timeout_ms=30_000
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Neither run has a URL of the other")
+@simulate
+async def test_successor_finds_a_parent_that_cannot_reach_it(parent):
+    child = await replace_replicas_behind_successor(parent)
+    await child.wait_for_state(lambda state: state.related.ancestors[0].status, timeout_ms=20_000)
+
+
 @simulate
 async def test_waiting_promotion_follows_another_change(cluster):
     await cluster.add_learner("replica-3")
@@ -342,12 +379,21 @@ def test_replacement_after_a_power_cut_starts_from_a_stored_snapshot(monkeypatch
         cluster.disks["replica-2"].wipe()
         cluster.start_node("replica-2")
         await asyncio.sleep(delay_seconds)
+        record_copies, rejoined_flags = LogReader._record_copies, set()
+
+        def observe_copies(reader, entry_count):
+            rejoined_flags.add(reader._core.own.is_active)
+            record_copies(reader, entry_count)
+
+        monkeypatch.setattr(LogReader, "_record_copies", observe_copies)
         with patch.object(cluster, "restart_on_snapshot", wraps=cluster.restart_on_snapshot) as spy:
             for name in names:
                 if name != "replica-2":
                     cluster.start_node(name)
             await cluster.finalize_round()
         spy.assert_called_once_with("replica-2")
-        await wait_until(lambda: cluster.is_ready("replica-2"))
+        await wait_until(lambda: not cluster.nodes["replica-2"].log.uncopied_entry_count)
+        # The quorum has not waited behind the copy of old entries.
+        assert cluster.is_ready("replica-2") and rejoined_flags == {True}
 
     cluster.loop.run(run_scenario())

@@ -16,16 +16,23 @@ from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.network.tls import revoke_node_certificate
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import ProposeRequest
-from roundledger.protocol.api.related_runs import GET_CLOSINGS, GET_VERDICTS, VerdictsRead
+from roundledger.protocol.api.related_runs import (
+    GET_CLOSINGS,
+    GET_VERDICTS,
+    SUBMIT_VERDICTS,
+    ReportRequest,
+    VerdictsRead,
+)
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordClosing, RecordReport
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.manifest import compute_run_id
 from roundledger.protocol.nodes import AddNode
+from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Transport
-from roundledger.protocol.signatures import PublicKey, verify_signature
+from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 
@@ -92,6 +99,8 @@ class RelatedRunPoller:
         self._url_indexes: dict[_Source, int] = {}
         self._transports: dict[tuple[str, PublicKey], Transport] = {}
         self._exit_stack = AsyncExitStack()
+        # The successor's run id, and the `voter_additions` that it has confirmed.
+        self._announced: tuple[Digest, tuple[Signed[Order], ...]] | None = None
 
     async def run(self) -> None:
         async with self._exit_stack:
@@ -136,6 +145,8 @@ class RelatedRunPoller:
             await self._log_command(RecordReport(reply.report))
             if source.run_id:
                 await self._copy_closings(transport, url)
+            else:
+                await self._announce_voters(transport, url, run_id)
         except RoundledgerError as error:
             self._url_indexes[source] = url_index + 1
             count = self._failure_counts[source] = self._failure_counts.get(source, 0) + 1
@@ -158,6 +169,17 @@ class RelatedRunPoller:
             if (run_id := compute_run_id(closing.body.certificate.manifest.body)) in run_ids:
                 run_ids.remove(run_id)
                 await self._log_command(RecordClosing(closing))
+
+    async def _announce_voters(self, transport: Transport, url: str, run_id: Digest) -> None:
+        """The successor may know only removed replicas. A report names the present ones."""
+        cluster, additions = self._cluster, self._state.nodes.voter_additions
+        if not additions or self._announced == (run_id, additions):
+            return
+        with suppress(RequestError):  # The next poll repeats it.
+            own = await cluster.call_replica(cluster.node_name, GET_VERDICTS, VerdictsRead())
+            request = ReportRequest(own.report)
+            await transport.call(url, SUBMIT_VERDICTS, request, timeout_ms=CALL_TIMEOUT_MS)
+            self._announced = run_id, additions
 
     async def _open_transport(self, url: str, owner_key: PublicKey) -> Transport:
         """Keep it, because a TLS context takes tens of milliseconds of the event loop."""

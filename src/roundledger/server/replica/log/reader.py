@@ -8,6 +8,7 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.messages import AppendRequest, Entry, LogPosition
@@ -131,7 +132,9 @@ class LogReader:
         """Make one pass, and return the indexes of the entries that no peer has supplied."""
         next_index, last_index, missed_indexes = 1, self._store.skipped_index, deque[int]()
         while next_index <= last_index:
-            if entry_count := await self._count_stored_entries(next_index, last_index):
+            if not self._has_caught_up():
+                await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+            elif entry_count := await self._count_stored_entries(next_index, last_index):
                 self._record_copies(entry_count)
                 next_index += entry_count
             elif entry_count is None or not await self._repair_entries(next_index, last_index):
@@ -139,6 +142,13 @@ class LogReader:
                 next_index += 1
                 await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
         return missed_indexes
+
+    def _has_caught_up(self) -> bool:
+        """Until then a quorum may wait for this replica, so old entries must not share its link."""
+        own = self._core.own
+        if own.replica_index in self._log.membership.latest:
+            return own.is_active
+        return self._core.has_quorum_contact(get_monotonic_ms())
 
     async def _retry_skipped_entries(self, missed_indexes: deque[int]) -> None:
         while missed_indexes and await self._scrub_batch(missed_indexes[0], missed_indexes[0]):
