@@ -24,6 +24,13 @@ from tests.referee.test_final_audits import (
 from tests.replica.test_due_rechecks import build_takedown, submit_order
 
 
+async def exclude_data(cluster, exclusion):
+    await submit_order(cluster, 1, exclusion)
+    await cluster.wait_for_state(
+        lambda state: state.exclusions and state.final_round >= state.exclusions[0].first_round
+    )
+
+
 @pytest.mark.parametrize("max_pending_count", [1, 64], ids=["queued", "pending"])
 def test_referee_checks_a_convicted_key_s_readers_before_the_removal(
     monkeypatch, max_pending_count
@@ -46,10 +53,7 @@ def test_referee_checks_a_convicted_key_s_readers_before_the_removal(
         state = await finalize_one_fake(cluster)
         for index in range(AUDITOR, AUDITOR + 3):
             cluster.start_participant(index, is_host=False, is_auditor=True)
-        await submit_order(cluster, 1, exclusion)
-        await cluster.wait_for_state(
-            lambda state: state.exclusions and state.final_round >= state.exclusions[0].first_round
-        )
+        await exclude_data(cluster, exclusion)
         await convict_host(cluster)
         await cluster.wait_for_state(lambda state: state.audits.final_audits)
         await asyncio.sleep(0 if max_pending_count == 1 else 3)
@@ -76,3 +80,22 @@ def test_removal_waits_for_the_verdict_on_a_presumed_pass():
     for case in list_cases(script.state):
         script.reexecute_header(case.header)
     check_new_order(script.state, order)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its input is erased")
+def test_conviction_after_the_removal_still_gives_the_advisory():
+    cluster = create_paced_cluster(build_decoder_recipe())
+    exclusion, removal = build_takedown(cluster, FAKE_ROUND)
+
+    async def run_scenario():
+        state = await finalize_one_fake(cluster)
+        await exclude_data(cluster, exclusion)
+        await submit_order(cluster, 2, removal)
+        await convict_host(cluster)
+        await cluster.wait_for_state(lambda state: state.convictions)
+        await cluster.wait_for_state(
+            lambda state: not (state.audits.final_ranges or state.audits.final_audits)
+        )
+        return state
+
+    assert cluster.loop.run(run_scenario()).advisories
