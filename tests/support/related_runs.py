@@ -47,7 +47,7 @@ def build_verdict(keyed_run, slot, log_index=1, invite_key=None, **fields):
     )
 
 
-def _cosign_statement(keyed_run, statement):
+def cosign_statement(keyed_run, statement):
     return tuple(
         Cosignature(index, key.sign(keyed_run.run.run_id, statement).signature)
         for index, key in enumerate(keyed_run.replica_keys)
@@ -56,12 +56,12 @@ def _cosign_statement(keyed_run, statement):
 
 def sign_report(keyed_run, **fields):
     notice = VerdictNotice(**fields)
-    cosigned = Cosigned(notice, _cosign_statement(keyed_run, notice))
+    cosigned = Cosigned(notice, cosign_statement(keyed_run, notice))
     return VerdictReport(manifest=keyed_run.run.signed_manifest, notice=cosigned)
 
 
 def sign_closing(keyed_run, finalization, **fields):
-    cosignatures = _cosign_statement(keyed_run, finalization)
+    cosignatures = cosign_statement(keyed_run, finalization)
     defaults = {
         "certificate": Certificate(keyed_run.run.signed_manifest, finalization, cosignatures),
         "fully_verified_round": finalization.round_number,

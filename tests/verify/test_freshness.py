@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_CONVICTION, GET_CREDIT
 from roundledger.protocol.api.reads import GET_CERTIFICATE
-from roundledger.protocol.certificates import Cosignature, Cosigned
+from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
@@ -24,6 +24,7 @@ from roundledger.verify.evidence.certificates import VerifiedCertificate, check_
 from roundledger.verify.evidence.findings import refresh_findings, verify_evidence, verify_file
 from roundledger.verify.exporting.export_directory import open_export
 from tests.client.scenarios import create_cluster, start_auditors
+from tests.support.related_runs import cosign_statement
 from tests.verify.conftest import EQUIVOCATOR
 
 
@@ -159,11 +160,7 @@ def test_old_replies_refute_no_conviction_and_prove_no_credit(finished_run):
         if endpoint is not GET_CREDIT:
             return reply
         notice = replace(reply.notice.body, is_convicted=False, final_round=1)
-        cosignatures = tuple(
-            Cosignature(index, key.sign(keyed_run.run.run_id, notice).signature)
-            for index, key in enumerate(keyed_run.replica_keys)
-        )
-        return replace(reply, notice=Cosigned(notice, cosignatures))
+        return replace(reply, notice=Cosigned(notice, cosign_statement(keyed_run, notice)))
 
     with pytest.raises(UnavailableError, match="its answer can be old"):
         finished_run.query_mirror(
