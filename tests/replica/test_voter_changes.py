@@ -77,6 +77,7 @@ class ChangingCluster(SimulatedCluster):
         """Return the certificate of a round that opens after this call."""
         round_number = self.observer.state.last_opened_round + 1
         await self.wait_for_state(lambda state: state.final_round >= round_number)
+        self.session.observe_position(self.observer.state.position)
         reply = await self.session.call_replica(GET_CERTIFICATE, CertificateRead())
         verify_certificate(reply.certificate, self.run.manifest.owner_key)
         return reply.certificate
