@@ -47,6 +47,7 @@ from roundledger.server.referee.fake_reports import FakeReports
 from roundledger.server.referee.hints import Hints
 from roundledger.server.referee.judge import Judge
 from roundledger.server.referee.losses import LossRecorder
+from roundledger.server.referee.lost_bases import LostBases
 from roundledger.server.referee.reference_search import ReferenceSearch
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.referee.struck_work import list_unchecked_work, select_presumed_work
@@ -104,6 +105,7 @@ class Referee:
             follower, self._evaluator, self._suspect_cases, self._job_event.set
         )
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
+        self._lost_bases = LostBases(context, follower, judge)
         self._has_passed_self_test = False
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
@@ -129,6 +131,7 @@ class Referee:
             group.create_task(self._suspect_cases.load_cases())
             await self._pass_self_test()
             group.create_task(self._reports.run())
+            group.create_task(self._repeat_job(self._lost_bases.run))
             group.create_task(self.confirmer.run())
             if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
