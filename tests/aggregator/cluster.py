@@ -14,7 +14,7 @@ from roundledger.ledger.state import create_state, encode_state
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.protocol import entries
 from roundledger.protocol.api import nodes, reads, stripes
-from roundledger.protocol.api.common import Reply
+from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object, hash_values
@@ -74,6 +74,7 @@ class ScriptedReplica(LedgerScript):
             self.enroll(index, is_host=index < host_count, is_auditor=index in AUDITORS)
         self.service = Service(lambda: self.state.position)
         self.service.bind(nodes.FOLLOW_LEDGER, self._follow_ledger)
+        self.service.bind(nodes.ANNOUNCE_POSITION, self._ignore_position)
         self.service.bind(nodes.GET_SNAPSHOT, self._get_snapshot)
         self.service.bind(nodes.GET_COMMIT_POSITION, self._get_position)
         self.service.bind(nodes.PROPOSE, self._propose_command)
@@ -118,6 +119,9 @@ class ScriptedReplica(LedgerScript):
         fields = round_.round_number, round_.phase, round_.base_digest, len(headers), 0
         summary = reads.RoundSummary(*fields, round_.commit, None, None, None, None)
         self.round_replies[round_.round_number] = summary, headers, ()
+
+    async def _ignore_position(self, request):
+        return Empty()
 
     async def _follow_ledger(self, request):
         start = (request.first_index or self.state.log_index + 1) - 1

@@ -37,7 +37,8 @@ async def test_each_round_is_archived_once_and_stays_readable():
     archive.read_keys.clear()
     cluster.start_node(1)
     await cluster.wait_until_archived()
-    assert not select_round_keys(archive.read_keys)
+    # Each start asks whether the round after the last final one exists.
+    assert all("/0000000006/" in key for key in select_round_keys(archive.read_keys))
     assert len(list_block_keys(archive.written_keys)) == len(list_block_keys(archive.objects)) == 5
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)
@@ -56,7 +57,7 @@ async def test_a_lost_state_is_copied_instead_of_replayed_from_the_archive():
     cluster.archive.read_keys.clear()
     cluster.start_node(1)
     await cluster.wait_until_ready()
-    assert not cluster.archive.read_keys
+    assert all("/0000000004/" in key for key in cluster.archive.read_keys)  # As in every start.
 
 
 @run_simulated
