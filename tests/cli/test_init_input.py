@@ -72,3 +72,19 @@ def test_init_names_the_secret_file_of_each_bucket(tmp_path):
     notes = run_command("init", tmp_path).stderr
     for bucket, file_name in (("a", "archive.secret"), ("b", "mirror.secret")):
         assert f"bucket {bucket!r} as {tmp_path}/nodes/aggregator-*/keys/{file_name}," in notes
+
+
+def test_plan_refuses_other_data_files_than_the_run_was_signed_with(tmp_path):
+    for name in "first", "second":
+        (tmp_path / f"{name}.txt").write_text(name * 20_000)
+    run_json("init", path := tmp_path / "run", "--text", tmp_path / "first.txt")
+    (path / "run.toml").write_text((path / "run.toml").read_text().replace("first.", "second."))
+    assert "gives training.text_file the value" in run_failing("plan", path)
+
+
+def test_plan_spreads_the_disks_of_a_draft_over_the_servers_that_it_needs(tmp_path):
+    reports = []
+    for machines in "", 'machines = ["a.example.org", "b.example.org", "c.example.org"]':
+        (tmp_path / "run.toml").write_text(f"[cluster]\n{machines}")
+        reports.append(run_json("plan", tmp_path, "--hosts", 10))
+    assert len({(item["server_count"], item["min_disk_bytes"]) for item in reports}) == 1

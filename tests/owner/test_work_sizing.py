@@ -1,5 +1,7 @@
 """`init` and `plan` choose the local steps from the reports of `doctor`."""
 
+import tomllib
+
 import msgspec
 import pytest
 
@@ -134,3 +136,19 @@ def test_plan_s_model_keeps_the_chosen_upper_level_open(tmp_path):
     assert report["upper_step_factor"] == 4 and report["pace"] == 1
     assert report["useful_share"] == pytest.approx(report["work_size"]["useful_share"], rel=0.1)
     assert {item["upper_step_factor"] for item in report["work_sizes"]} == {1, 4}
+
+
+@pytest.mark.parametrize(
+    "table", ["", "[training.program_settings]\r\nlocal_steps = 1  # For now.\r\n"]
+)
+def test_init_sizes_a_draft_and_keeps_its_comments(tmp_path, table):
+    run_file = f"\ufeff# Ours.\r\n{table}[rounds]\r\nround_seconds = 10"
+    (tmp_path / "run.toml").write_bytes(run_file.encode())
+    (tmp_path / "slow.json").write_bytes(msgspec.json.encode(build_report(0.5)))
+    report = run_json("init", tmp_path, "--machine-report", tmp_path / "slow.json")
+    assert report["manifest"]["recipe"]["program"]["settings"]["local_steps"] == 5
+    text = (tmp_path / "run.toml").read_text("utf-8-sig")
+    assert (
+        "# Ours." in text
+        and tomllib.loads(text)["training"]["program_settings"]["local_steps"] == 5
+    )

@@ -98,8 +98,9 @@ def initialize_run(
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.setup.creation import create_run, format_run_file
     from roundledger.owner.setup.settings import RunSettings
+    from roundledger.protocol.amendments import LOCAL_STEPS
     from roundledger.storage.local_files import write_file
-    from roundledger.storage.settings_files import read_settings
+    from roundledger.storage.settings_files import read_settings, update_settings_file
 
     if (checkpoint is None) != (owner_key is None):
         raise ConfigurationError("--from and --owner-key must be given together")
@@ -139,17 +140,15 @@ def initialize_run(
         "rounds.round_seconds": round_seconds,
         "rounds.last_round": rounds,
     }
-    if machine_reports or admitted_share is not None:
-        given = {key: value for key, value in options.items() if value is not None}
-        sized = _size_work(_apply_overrides(defaults, given), machine_reports, admitted_share)
-        options["training.program_settings"] = sized.training.program_settings
-        options["training.upper_step_factor"] = sized.training.upper_step_factor
     overrides = {key: value for key, value in options.items() if value is not None}
     run_directory = RunDirectory(directory)
     run_directory.check_unused()
     run_file_path = run_directory.run_file_path
+    needs_size = bool(machine_reports) or admitted_share is not None
     if overrides or draft or not run_file_path.exists():
         settings = _apply_overrides(defaults, overrides)
+        if needs_size:
+            settings = _size_work(settings, machine_reports, admitted_share)
         # An interrupted attempt with the same options has written an equal file.
         if run_file_path.exists() and (
             draft or run_file_path.read_bytes() != format_run_file(settings).encode()
@@ -160,6 +159,15 @@ def initialize_run(
             )
     else:
         settings = read_settings(run_file_path, RunSettings)
+        if needs_size:
+            settings = _size_work(settings, machine_reports, admitted_share)
+            values = {
+                "training.upper_step_factor": settings.training.upper_step_factor,
+                f"training.program_settings.{LOCAL_STEPS}": settings.training.program_settings[
+                    LOCAL_STEPS
+                ],
+            }
+            update_settings_file(run_file_path, values, settings)
     if draft:
         write_file(run_file_path, format_run_file(settings).encode())
         command = f"roundledger init {shlex.quote(str(directory))}"

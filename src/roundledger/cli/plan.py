@@ -91,7 +91,6 @@ def plan_run(
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.pace import Links, compute_max_duty, list_pace_limits
     from roundledger.owner.forecast.resources import forecast_resources
-    from roundledger.owner.setup.placement import MAX_PARAMETERS_PER_PROCESS
     from roundledger.owner.setup.work_sizing import (
         WorkSizer,
         apply_size,
@@ -140,8 +139,7 @@ def plan_run(
         upper_step_factor=step_factor,
         max_upper_duty=compute_max_duty(settings, recipe, links),
     )
-    cluster, is_large = settings.cluster, recipe.parameter_count > MAX_PARAMETERS_PER_PROCESS
-    if is_large and not (cluster.machines or cluster.aggregator_count):
+    if not (settings.cluster.machines or settings.cluster.aggregator_count):
         settings = capacity.assume_machines(settings, recipe, workload, links, size)
     audits = forecast_audits(settings.build_policy(), workload)
     resources = forecast_resources(settings, workload, recipe, audits.work_factor)

@@ -55,6 +55,8 @@ class RunDirectory:
         # Only releases 0.2.0 and 0.3.0 write it.
         self.invite_count_path = path / "invite-count.bin"
         # Tells `invite` of a hand-over after the run's nodes have stopped.
+        # The settings with which the run was signed. Releases up to 0.4.0 kept none.
+        self.signed_settings_path = self.owner_path / "signed-run.toml"
         self.handover_marker_path = self.owner_path / "handed-over"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"

@@ -10,6 +10,7 @@ import json
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar, get_args
@@ -19,7 +20,7 @@ import msgspec.inspect
 
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.versions import check_format_version, get_supported_version
-from roundledger.storage.local_files import read_file
+from roundledger.storage.local_files import read_file, write_file
 
 MAX_SETTINGS_BYTES = 1024 * 1024
 # tomllib needs quadratic time for a dotted key, and a key cannot span lines.
@@ -50,6 +51,31 @@ def read_settings(path: Path, settings_type: type[StructT]) -> StructT:
     if isinstance(version, int) and "format_version" in settings_type.__struct_fields__:
         check_format_version(path, version, get_supported_version(settings_type))
     return convert_settings(document, settings_type, str(path))
+
+
+def update_settings_file(path: Path, values: Mapping[str, int], expected: msgspec.Struct) -> None:
+    """Set keys, by their dotted names, and keep the comments. The result must be `expected`."""
+    text = read_file(path, MAX_SETTINGS_BYTES).decode("utf-8-sig").replace("\r\n", "\n") + "\n"
+    for dotted_name, value in values.items():
+        table_name, _, name = dotted_name.rpartition(".")
+        header, line = rf"^[ \t]*\[{re.escape(table_name)}\].*\n", f"{name} = {value}"
+        text, count = re.subn(
+            rf"({header}(?:(?![ \t]*\[).*\n)*?)[ \t]*{name}[ \t]*=[ \t]*\w+",
+            rf"\g<1>{line}",
+            text,
+            flags=re.MULTILINE,
+        )
+        if not count:
+            text, count = re.subn(header, rf"\g<0>{line}\n", text, flags=re.MULTILINE)
+        if not count:
+            text += f"[{table_name}]\n{line}\n"
+    with suppress(ValueError, ConfigurationError):
+        if convert_settings(tomllib.loads(text), type(expected), str(path)) == expected:
+            write_file(path, text.encode())
+            return
+    raise ConfigurationError(
+        f"cannot edit {path}; set {dict(values)} in it, and repeat the command"
+    )
 
 
 def convert_settings(document: Any, settings_type: type[StructT], source: str) -> StructT:

@@ -155,3 +155,18 @@ def test_a_parquet_page_with_a_wrong_checksum_is_refused(tmp_path):
     path.write_bytes(path.read_bytes().replace(TEXT[500:520].encode(), b"x" * 20, 1))
     with pytest.raises(ConfigurationError, match="checksum"):
         check_file(path, "text")
+
+
+def test_plan_accepts_what_init_derives_and_refuses_an_edit_of_the_model(
+    path, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("roundledger.owner.setup.placement.SMALL_STRIPE_PARAMETERS", 100_000)
+    (tmp_path / "text.txt").write_text(TEXT)
+    options = "--model", path, "--data", tmp_path / "text.txt", "--draft"
+    run_json("init", run := tmp_path / "run", *options)
+    # `init --from` of release 0.4.0 wrote the parent's counts.
+    edit_run_file(run, stripe_count=2, local_steps="2\ntraining_tokens = 12345")
+    assert run_json("init", run)["manifest"]["recipe"]["stripe_bounds"][3:]
+    run_json("plan", run, "--hosts", 10)
+    (run / "run.toml").write_text((run / "run.toml").read_text().replace("text.txt", "other.txt"))
+    assert "gives model.data the value" in run_command("plan", run).stderr

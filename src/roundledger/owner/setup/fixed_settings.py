@@ -6,7 +6,11 @@ from pathlib import Path
 from msgspec.structs import asdict, replace
 
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.setup.placement import choose_aggregator_count, plan_placement
+from roundledger.owner.setup.placement import (
+    choose_aggregator_count,
+    choose_stripe_count,
+    plan_placement,
+)
 from roundledger.owner.setup.settings import RunSettings
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.errors import ConfigurationError
@@ -15,9 +19,23 @@ from roundledger.protocol.orders import AmendTiming
 from roundledger.protocol.recipe import RecipeV2
 from roundledger.protocol.witnessing import parse_witnesses
 from roundledger.server.config import MANIFEST_FILE
+from roundledger.storage.settings_files import read_settings
 from roundledger.training.registry import find_program_class
 
+# `init` counts these itself, whatever the file says.
+_TOKEN_COUNT_NAMES = ("training_tokens", "validation_tokens")
 _AMENDABLE_FIELDS = ("audit", *AmendTiming.__struct_fields__)
+
+
+def _iterate_source_values(
+    settings: RunSettings, signed: RunSettings
+) -> Iterator[tuple[str, object, object]]:
+    """Like `_iterate_fixed_values`, for the names of files, which no manifest holds."""
+    yield "training.text_file", settings.training.text_file, signed.training.text_file
+    if settings.model and signed.model:
+        for name, value in asdict(settings.model).items():
+            if name != "text_field":  # It is also the default of the `data` commands.
+                yield f"model.{name}", value, getattr(signed.model, name)
 
 
 def _iterate_fixed_values(
@@ -31,8 +49,10 @@ def _iterate_fixed_values(
             yield name, getattr(policy, name), value
     if settings.model is None:
         yield "program", training.program, recipe.program.name
-    if settings.model is None or training.stripe_count > 1:
         yield "stripe_count", training.stripe_count, recipe.stripe_count
+    elif training.stripe_count not in (1, recipe.stripe_count):
+        count = choose_stripe_count(settings.cluster, recipe.parameter_count, training.stripe_count)
+        yield "stripe_count", count, recipe.stripe_count
     yield "name", settings.name, manifest.name
     yield (
         "witnesses",
@@ -57,9 +77,12 @@ def _iterate_fixed_values(
         if name == LOCAL_STEPS and manifest.rules.allows_amendments:
             continue
         signed_value = recipe.program.settings.get(name)
-        if signed_value is None:  # Only then does an amendment need the run's plug-in.
+        if signed_value != value:  # Only then does an amendment need the run's plug-in.
             setting = find_program_class(recipe.program.name).SETTINGS.get(name)
-            signed_value = setting.default if setting and setting.is_optional else None
+            if settings.model and name in _TOKEN_COUNT_NAMES:
+                continue
+            if signed_value is None and setting and setting.is_optional:
+                signed_value = setting.default
         yield name, value, signed_value
     for name in ("update_codec", "delta_codec"):
         if codec := getattr(training, name):
@@ -82,7 +105,11 @@ def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> Manifest
     if run_file_path != directory.run_file_path or not (directory.path / MANIFEST_FILE).exists():
         return None
     manifest = directory.read_run().manifest
-    for name, value, signed_value in _iterate_fixed_values(settings, manifest):
+    values = list(_iterate_fixed_values(settings, manifest))
+    if directory.signed_settings_path.exists():
+        signed = read_settings(directory.signed_settings_path, RunSettings)
+        values += _iterate_source_values(settings, signed)
+    for name, value, signed_value in values:
         if value != signed_value:
             raise ConfigurationError(
                 f"{run_file_path} gives {name} the value {value}, but the run is signed with "

@@ -37,6 +37,7 @@ from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.server.ledger_identity.markers import TRACKING_FILE_NAME
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import write_file
+from roundledger.storage.settings_files import format_settings
 from roundledger.storage.staging import STAGING_NAME, stage_files
 from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import (
@@ -152,6 +153,7 @@ class UnsignedRun:
             bool(item.build_probation_action()) for item in participants
         )
         create_owner_directory(staged.owner_path, self._owner_seed, invite_count, order_count)
+        write_file(staged.signed_settings_path, format_settings(self._settings).encode())
         write_inheritance(staged, run, self._owner_key, participants, actions)
 
     def _write_nodes(self, staged: RunDirectory, run: Run, text: bytes) -> None:
