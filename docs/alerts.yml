@@ -27,8 +27,15 @@ groups:
         for: 15m
       - alert: FakeInFinalRound
         expr: >-
-          max(roundledger_advisories_total)
-          > (max(max_over_time(roundledger_advisories_total[7d] offset 1h)) or vector(0))
+          count(
+            max by (run_id) (roundledger_run_info * on (instance) group_left roundledger_advisories_total)
+            > (
+              max by (run_id) (max_over_time(
+                (roundledger_run_info * on (instance) group_left roundledger_advisories_total)[7d:1m] offset 1h
+              ))
+              or 0 * max by (run_id) (roundledger_run_info)
+            )
+          )
       - alert: ArchiveBehind
         expr: roundledger_aggregator_unarchived_final_rounds > 40
         for: 15m

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import subprocess
 import tarfile
 
@@ -14,23 +13,27 @@ from tests.support.documentation import ROOT, list_commands
 from tests.support.runs import TEST_TEXT
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool of Prometheus")
 @pytest.mark.parametrize(
-    ("samples", "evaluation_time", "is_firing"),
+    ("samples", "runs", "evaluation_time", "is_firing"),
     [
-        ("0x5 1x5", "10m", True),
-        ("1x10 _x60 1x20 2x20", "100m", True),
-        ("1x10 _x60 1x40", "100m", False),
-        ("0x10", "10m", False),
+        ("0x5 1x5", ["1x10"], "10m", True),
+        ("1x10 _x60 1x20 2x20", ["1x10 _x60 1x40"], "100m", True),
+        ("1x10 _x60 1x40", ["1x10 _x60 1x40"], "100m", False),
+        ("0x10", ["1x10"], "10m", False),
+        # A restored run has the lost one's address.
+        ("1x119 0x119 1x20", ["1x119 stale", "_x120 1x140"], "250m", True),
+        ("1x119 0x140", ["1x119 stale", "_x120 1x140"], "250m", False),
     ],
 )
 def test_new_advisory_alerts_without_a_sample_from_an_hour_ago(
-    tmp_path, pytestconfig, samples, evaluation_time, is_firing
+    tmp_path, pytestconfig, samples, runs, evaluation_time, is_firing
 ):
     expectation = {"eval_time": evaluation_time, "alertname": "FakeInFinalRound"}
+    series = {f'roundledger_run_info{{run_id="{index}"}}': item for index, item in enumerate(runs)}
+    series["roundledger_advisories_total"] = samples
     case = {
         "interval": "1m",
-        "input_series": [{"series": "roundledger_advisories_total", "values": samples}],
+        "input_series": [{"series": name, "values": values} for name, values in series.items()],
         "alert_rule_test": [expectation | {"exp_alerts": [{}] * is_firing}],
     }
     rule_files = [str(pytestconfig.rootpath / "docs/alerts.yml")]

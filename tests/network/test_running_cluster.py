@@ -129,7 +129,7 @@ def check_metrics(cluster):
         assert families["roundledger_http_requests"].type == "counter"
         assert families["roundledger_http_invalid_errors"].samples[0].value >= 4
     alerted_names = set(re.findall(r"roundledger_\w+", (ROOT / "docs" / "alerts.yml").read_text()))
-    missing_names = {name for name in alerted_names if f" {name} " not in "".join(texts)}
+    missing_names = alerted_names - set(re.findall(r"# TYPE (\w+) ", "".join(texts)))
     # This run has no loss and no archive.
     assert {name for name in missing_names if not re.search("loss|_archive_", name)} == set()
 

@@ -195,6 +195,7 @@ def _build_http_server(
         collect_log_metrics,
         stalls.collect_metrics,
         lambda: add_gateway_metrics(node.collect_metrics() | server.collect_metrics()),
+        run_id=context.run.run_id,
     )
     checks.count_round_requests = lambda: int(
         add_gateway_metrics({_ROUND_METRIC: server.count_round_requests()})[_ROUND_METRIC]

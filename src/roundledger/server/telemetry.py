@@ -12,6 +12,7 @@ from queue import SimpleQueue
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
+    Info,
     ProcessCollector,
     generate_latest,
 )
@@ -97,12 +98,20 @@ def collect_log_metrics() -> dict[str, float]:
 class MetricsPage(Collector):
     """Reads its sources only when scraped, so that node logic keeps plain counters."""
 
-    def __init__(self, problems: ProblemRegistry, *sources: Callable[[], dict[str, float]]) -> None:
+    def __init__(
+        self,
+        problems: ProblemRegistry,
+        *sources: Callable[[], dict[str, float]],
+        run_id: bytes | None = None,
+    ) -> None:
         self._problems = problems
         self._sources = sources
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
+        if run_id:
+            run_info = Info(f"{METRIC_PREFIX}run", "the node's run", registry=self._registry)
+            run_info.info({"run_id": run_id.hex()})
 
     def collect(self) -> Iterator[Metric]:
         for source in self._sources:
