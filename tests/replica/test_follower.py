@@ -3,9 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec import structs
 
+from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import InvalidRequestError, Position, UnavailableError
 from tests.replica.cluster import ScriptedAggregator, simulate
 from tests.replica.test_state_checks import build_check
@@ -84,3 +87,23 @@ async def test_one_replica_that_rejects_a_provisional_anchor_causes_no_restart(c
     await asyncio.sleep(1)
     await cluster.enroll_participant(9)
     await wait_until(lambda: 9 in follower.state.participants)
+
+
+@simulate()
+async def test_state_that_reloads_do_not_repair_ends_the_process(cluster):
+    follower, name = stop_follower(cluster), cluster.get_leader_name()
+    follower._anchor.advance = lambda check: None
+
+    async def load_state_and_contradict():
+        await follower._load_snapshot(name)
+        position = Position(0, follower.state.log_index + 1)
+        check = nodes.StateCheck(**structs.asdict(build_check(position.log_index)) | fields)
+        follower._apply_reply(nodes.FollowReply(position, (b"",), name, 1, check))
+        follower._applied_index = 0
+
+    fields = {"layout_digest": compute_layout_digest(), "checksum": 0}
+    for _ in range(2):
+        await load_state_and_contradict()
+        assert not follower.is_current
+    with pytest.raises(CorruptMemoryError, match="after 2 reloads"):
+        await load_state_and_contradict()

@@ -14,7 +14,8 @@ from tests.replica.test_failed_mounts import list_problem_codes
 @simulate()
 async def test_leader_without_the_beacon_chain_says_so_and_yields(cluster):
     name = cluster.get_leader_name()
-    cluster.nodes[name]._beacons.clear()
+    with cluster.nodes[name]._context.constants.permit_changes():
+        cluster.nodes[name]._beacons.clear()
     async with asyncio.timeout(20):
         await cluster.finalize_rounds(1)
     assert list_problem_codes(cluster, name) == ["key_missing"] and cluster.is_ready(name)
@@ -22,7 +23,8 @@ async def test_leader_without_the_beacon_chain_says_so_and_yields(cluster):
 
 @simulate()
 async def test_replica_without_its_signing_key_says_so(cluster):
-    cluster.nodes["replica-0"]._keys.clear()
+    with cluster.nodes["replica-0"]._context.constants.permit_changes():
+        cluster.nodes["replica-0"]._keys.clear()
     await asyncio.sleep(1)
     assert list_problem_codes(cluster, "replica-0") == ["key_missing"]
     assert list_problem_codes(cluster, "replica-1") == []

@@ -1,12 +1,12 @@
 """Domain-separated BLAKE3 digests."""
 
-from functools import cache
 from typing import Annotated
 
 import msgspec
 from blake3 import blake3
 
 from roundledger.protocol.encoding import Buffer, encode
+from roundledger.protocol.errors import CorruptMemoryError
 
 DIGEST_BYTES = 32
 # BLAKE3 needs a whole input to fill its SIMD lanes from the start, which is worth a short copy.
@@ -14,10 +14,28 @@ _MAX_JOINED_BYTES = 128 * 1024
 Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 
 
-@cache
-def get_domain_prefix(domain: str) -> bytes:
-    """Return the bytes that start every hashed or signed message of `domain`."""
+def _build_prefix(domain: str) -> bytes:
     return f"roundledger/1/{domain}\0".encode()
+
+
+class _PrefixCache(dict[str, bytes]):
+    def __missing__(self, domain: str) -> bytes:
+        return self.setdefault(domain, _build_prefix(domain))
+
+
+_prefixes = _PrefixCache()
+# Returns the bytes that start every hashed or signed message of a domain.
+get_domain_prefix = _prefixes.__getitem__
+
+
+def verify_domain_prefixes() -> None:
+    """Raise `CorruptMemoryError` if a cached prefix, or the name of its domain, has changed.
+
+    A changed string keeps its former hash, so a lookup with a new copy of it fails.
+    """
+    for domain, prefix in _prefixes.copy().items():
+        if prefix != _build_prefix(domain) or domain.encode().decode() not in _prefixes:
+            raise CorruptMemoryError(f"the prefix of domain {domain!r} changed in memory")
 
 
 def create_hasher(domain: str) -> blake3:

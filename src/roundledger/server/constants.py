@@ -1,6 +1,7 @@
-"""Detects a change in the values that a node reads once from its directory.
+"""Detects a change in the values that a node reads from its directory or derives once.
 
-A wrong setting, key or manifest would otherwise last until somebody restarted the node.
+A wrong setting, key, manifest or domain prefix would otherwise last until somebody restarted the
+node. The periodic check bounds that time. Whatever stays for good needs a check of its own first.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from typing import NoReturn
 import msgspec
 from xxhash import xxh3_64_intdigest
 
+from roundledger.protocol.digests import verify_domain_prefixes
 from roundledger.protocol.errors import CorruptMemoryError
 
 CHECK_INTERVAL_MS = 500
@@ -30,6 +32,7 @@ class Constants:
         self._values |= {name: (value, _compute_checksum(value)) for name, value in values.items()}
 
     def verify_values(self) -> None:
+        verify_domain_prefixes()
         for name, (value, checksum) in self._values.items():
             if _compute_checksum(value) != checksum:
                 raise CorruptMemoryError(f"the node's {name} changed in memory")

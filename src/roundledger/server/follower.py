@@ -16,7 +16,7 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.entries import Command
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import CorruptMemoryError, DecodingError
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.ledger_identity.follower_anchor import ANCHOR_NAME, LedgerAnchor
@@ -44,6 +44,8 @@ ANNOUNCEMENT_INTERVAL_MS = 1_000
 MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
 MAX_LAG_ENTRIES = 2_000
+# A state that is wrong more often points to a wrong value outside it, which no reload replaces.
+MAX_RELOAD_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +66,7 @@ class LedgerFollower:
         self._node_name = role.format_name(context.node_index)
         self._transport = CheckedTransport(context.transport)
         self._problems = context.problems
+        self._constants = context.constants
         self._ledger_listeners = context.ledger_listeners
         self._anchor = LedgerAnchor(context.disk)
         # Apart from the state, so that a wrong `state.log_index` cannot stop the checks.
@@ -80,6 +83,7 @@ class LedgerFollower:
         self._poll_margin_ms = self._min_margin_ms
         self._round_trip_ms = 0
         self._has_snapshot = False
+        self._reload_count = 0
         # Whether the latest answer to a poll came from a ledger that contains the anchor.
         self._is_anchored = False
         # The replicas that have rejected the anchor since one last accepted it.
@@ -143,7 +147,9 @@ class LedgerFollower:
 
     async def propose(self, command: Command) -> nodes.ProposeReply:
         """Log `command` and wait until `state` includes it, or raise `UnavailableError`."""
-        reply = await self.call_replica(nodes.PROPOSE, nodes.ProposeRequest(command))
+        request = nodes.ProposeRequest(command)
+        self._constants.verify_values()
+        reply = await self.call_replica(nodes.PROPOSE, request)
         await self.wait_for_index(reply.position.log_index)
         return reply
 
@@ -348,5 +354,8 @@ class LedgerFollower:
         if (check := reply.state_check) and is_intact(check):
             self._anchor.advance(check)
             if self._digests.contradicts(check, self.state, self._applied_index):
+                if self._reload_count == MAX_RELOAD_COUNT:
+                    raise CorruptMemoryError(f"the state is wrong after {MAX_RELOAD_COUNT} reloads")
+                self._reload_count += 1
                 logger.error("reloading the state: it was wrong at log_index=%d", check.log_index)
                 self._has_snapshot, self._caught_up_ms = False, None

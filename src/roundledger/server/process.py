@@ -288,6 +288,9 @@ async def _serve_node(
             *(run_part() for run_part in http_parts),
             collect_garbage_periodically(),
         )
+    except Exception:
+        context.constants.verify_values()  # A changed one can end a task before its next check.
+        raise
     finally:
         transport.close()
 

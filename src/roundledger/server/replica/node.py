@@ -375,6 +375,7 @@ class Replica:
         bind(peer_api.LEADER_PROPOSE, self._propose)
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
         bind(peer_api.LEADER_REPORT_LIVENESS, self._report_liveness)
+        bind(peer_api.CHECK_DRAWS, self._leader.draws.check_draws)
         bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)
         bind(peer_api.GET_STATE_CHECK, self._checker.get_check)
         bind(peer_api.COPY_SNAPSHOT, self._checker.copy_any_snapshot)

@@ -1,9 +1,11 @@
 """Endpoints that replicas call on each other, besides those of the replicated log."""
 
 from roundledger.protocol.api import nodes
+from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.checksums import CheckedMessage
+from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.groups import MoveProgress
 from roundledger.protocol.identifiers import PositiveRoundField
@@ -91,6 +93,21 @@ class StateCheckRequest(CheckedMessage, frozen=True):
     log_index: Positive
 
 
+class DrawCheckRequest(CheckedMessage, frozen=True):
+    # That of the state from which the leader has drawn.
+    log_index: Unsigned
+    commands: tuple[DrawAudits, ...]
+
+
+class DrawCheckReply(CheckedMessage, frozen=True):
+    # The first draw that this replica derives differently.
+    contradiction: str | None
+
+
+class WallClockReply(CheckedMessage, frozen=True):
+    unix_time_ms: int
+
+
 # These four are never forwarded again, so stale views of the leader cannot form a cycle.
 LEADER_PROPOSE = define_replica_endpoint(
     "leader_propose", nodes.ProposeRequest, nodes.ProposeReply, "A forwarded `propose`."
@@ -118,6 +135,12 @@ GET_STORED_ROUND = define_replica_endpoint(
 )
 GET_STATE_CHECK = define_replica_endpoint(
     "get_state_check", StateCheckRequest, nodes.StateCheck, "This replica's digests of its state."
+)
+CHECK_DRAWS = define_replica_endpoint(
+    "check_draws", DrawCheckRequest, DrawCheckReply, "Repeat draws that the leader wants to log."
+)
+GET_WALL_CLOCK = define_replica_endpoint(
+    "get_wall_clock", Empty, WallClockReply, "This replica's time of day."
 )
 COPY_SNAPSHOT = define_replica_endpoint(
     "copy_snapshot", nodes.SnapshotRequest, StoredBytesReply, "The latest confirmed snapshot file."

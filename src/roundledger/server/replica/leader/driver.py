@@ -37,6 +37,7 @@ from roundledger.server.ledger_identity.decisions import Activity
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
+from roundledger.server.replica.leader.draw_confirmation import DrawConfirmer
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.leader.reveal_gate import RevealGate
@@ -97,6 +98,7 @@ class Leader:
         self._has_input = asyncio.Event()
         self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
         self._renewer = BeaconRenewer(cluster, applier, beacons)
+        self.draws = DrawConfirmer(cluster, applier, beacons)
         applier.entry_listeners += self._observe_entry, self._reveals.observe_entry
 
     async def run(self) -> None:
@@ -271,6 +273,7 @@ class Leader:
             self.failed_check_count += 1
             logger.error("refusing to log a wrong entry: %s", error)
             raise
+        self._cluster.context.constants.verify_values()  # The entries and their checks share them.
         return self._log.propose(payloads, planner.leadership_id)
 
     async def _run_plan(self, planner: Planner) -> None:
@@ -309,6 +312,7 @@ class Leader:
         """Return once `commands` are applied or the term has ended. The planner repeats none."""
         state, last_index, start_ms = self._applier.state, None, get_monotonic_ms()
         holds = self._log.holds
+        await self.draws.confirm_draws(commands)
         while self._log.term == planner.leadership_id and self._log.is_leader:
             if last_index is None:
                 if self._log.holds != holds:  # The plan is from before that hold.

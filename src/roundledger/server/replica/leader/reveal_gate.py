@@ -15,13 +15,15 @@ from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits import version1, version2
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.entries import Command, RevealBeacon
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.state.state_checks import StateChecker
 
 # Replicas skip some captures, so a request for a state check is repeated after this long.
 CHECK_TIMEOUT_MS = 1_000
+# A race with another entry explains one rejection of a value, and not this many.
+MAX_REJECTION_COUNT = 3
 
 
 class RevealGate:
@@ -44,11 +46,19 @@ class RevealGate:
         # By the log index of each state that was hashed during a request: what it asked for.
         self._hashed_reveals: dict[int, RevealBeacon | None] = {}
         self._approved: RevealBeacon | None = None
+        self._taken: RevealBeacon | None = None
+        self._rejection_count = 0
 
     def take_confirmed_reveal(self, time_ms: int) -> RevealBeacon | None:
         """Return a confirmed reveal that is still due. The caller logs it as a plan of its own."""
         approved, self._approved = self._approved, None
-        return approved if approved and approved == self._find_due_reveal(time_ms) else None
+        if not approved or approved != self._find_due_reveal(time_ms):
+            return None
+        if approved != self._taken:
+            self._taken, self._rejection_count = approved, 0
+        if self._rejection_count >= MAX_REJECTION_COUNT:
+            raise CorruptMemoryError("the ledger keeps rejecting this replica's beacon value")
+        return approved
 
     def withhold_reveals(self, commands: Sequence[Command], time_ms: int) -> list[Command]:
         """Return the other commands, and have a withheld reveal confirmed."""
@@ -58,8 +68,9 @@ class RevealGate:
             self._has_request.set()
         return allowed
 
-    def observe_entry(self, _: Outcome) -> None:
+    def observe_entry(self, outcome: Outcome) -> None:
         """The checker has just hashed this very state, so its confirmation covers the answer."""
+        self._rejection_count += bool(outcome.rejection and outcome.command == self._taken)
         capture, log_index = self._checker.latest, self._state.log_index
         if self._has_request.is_set() and capture and capture.check.log_index == log_index:
             # An empty entry carries no time, so the state's own time may be too early.
