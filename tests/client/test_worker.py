@@ -59,7 +59,7 @@ def test_worker_executes_a_slot_only_on_its_base(run_worker):
     dataset, slot, weights = fixture.dataset, fixture.slot, fixture.weights
     byte_ranges = fixture.program.get_data_ranges(slot.round_number, slot.host_index)
     chunks = tuple((index, dataset.get_chunk(index)) for index in dataset.list_chunks(byte_ranges))
-    task = ExecuteSlot(fixture.run.run_id, slot, weights.stripe_digests, chunks)
+    task = ExecuteSlot(slot, weights.stripe_digests, chunks)
     stripes = [bytes(serialize_value(stripe)) for stripe in weights.get_stripes()]
     expected = fixture.compute_result(fixture.program)
     assert run_worker(task, stripes).digests == (expected.update_digest, expected.trace_commitment)
@@ -70,7 +70,7 @@ def test_worker_executes_a_slot_only_on_its_base(run_worker):
 def test_worker_awaits_no_stripes_for_a_program_that_reads_no_weights(run_worker):
     fixture = GameFixture("synthetic", {})
     assert not fixture.program.reads_weights
-    task = ExecuteSlot(fixture.run.run_id, fixture.slot, fixture.weights.stripe_digests, ())
+    task = ExecuteSlot(fixture.slot, fixture.weights.stripe_digests, ())
     reply = run_worker(task, manifest=fixture.run.manifest)
     assert reply.digests[0] == fixture.compute_result(fixture.program).update_digest
 
@@ -80,7 +80,7 @@ def test_worker_verifies_a_fraud_proof(run_worker):
     faulty_program = corrupt_operation(fixture.program, 0, 0)
     [proof] = play_game(*fixture.create_game(faulty_program, fixture.program)).fraud_proofs
     errors = [
-        run_worker(VerifyProof(fixture.run.run_id, proof, fixture.public_keys[index])).error
+        run_worker(VerifyProof(proof, fixture.public_keys[index])).error
         for index in (EXECUTOR, CHALLENGER)
     ]
     assert errors[0] is None and "signature" in errors[1]
@@ -160,3 +160,15 @@ def test_silent_worker_is_stopped_and_the_next_one_gets_twice_the_time(monkeypat
     loop.run(call_workers())
     assert [process.kill.call_count for process in processes] == [1, 1]
     assert end_times[1] == pytest.approx(3 * end_times[0])
+
+
+def test_worker_measures_the_loss_only_of_intact_weights(run_worker):
+    fixture = get_fixture()
+    dataset, weights = fixture.dataset, fixture.weights
+    indexes = dataset.list_chunks(fixture.program.get_held_out_ranges())
+    chunks = tuple((index, dataset.get_chunk(index)) for index in indexes)
+    task = worker.MeasureLoss(1, weights.stripe_digests, chunks)
+    stripes = [bytes(serialize_value(stripe)) for stripe in weights.get_stripes()]
+    expected = round(1e6 * fixture.program.compute_loss(weights, dataset))
+    assert run_worker(task, stripes).loss_micronats == expected
+    assert "stripe 1" in run_worker(task, [stripes[0], bytes(len(stripes[1]))]).error

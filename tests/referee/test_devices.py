@@ -58,7 +58,7 @@ def test_workers_spread_over_their_devices_and_test_each_first(monkeypatch):
             calls.setdefault(setup.device, []).append(type(task))
             await asyncio.sleep(0)
 
-        return Mock(call=record_call, stop=AsyncMock())
+        return Mock(call=record_call, fetch_reply=record_call, stop=AsyncMock())
 
     async def call_workers():
         settings = RefereeSettings(device="cuda:0,cuda:1,cuda:2,cuda:3")

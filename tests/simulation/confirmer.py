@@ -9,6 +9,7 @@ from roundledger.training.execution import (
     ExecutionFailedError,
     execute_contribution,
 )
+from roundledger.training.held_out_loss import measure_loss
 
 
 @dataclass
@@ -25,6 +26,12 @@ class SimulatedConfirmer:
         except CorruptInputError as error:
             raise ExecutionFailedError(str(error)) from error
         return execution.compute_result(self.run_id, slot)
+
+    async def measure_loss(self, program, round_number, weights, dataset):
+        try:
+            return measure_loss(program, weights, dataset).micronats
+        except CorruptInputError as error:
+            raise ExecutionFailedError(str(error)) from error
 
     async def verify_proof(self, program, proof, key):
         await asyncio.to_thread(

@@ -17,14 +17,15 @@ from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Message, decode, encode
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import FraudProof
-from roundledger.protocol.manifest import AnyManifest
+from roundledger.protocol.manifest import AnyManifest, compute_run_id
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.installed_programs import import_release, verify_installed_program
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import DatasetChunk, PartialDataset
-from roundledger.training.exclusions import apply_amendments
+from roundledger.training.exclusions import ChunkMap, apply_amendments
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
+from roundledger.training.held_out_loss import measure_loss
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
 from roundledger.training.self_test import Probe
@@ -36,7 +37,7 @@ _PR_SET_PDEATHSIG = 1
 
 
 class Setup(Message, frozen=True):
-    """The first frame."""
+    """The first frame. The worker derives its own run id from it."""
 
     manifest: AnyManifest
     device: str
@@ -45,7 +46,6 @@ class Setup(Message, frozen=True):
 class ExecuteSlot(Message, frozen=True, tag=True):
     """The reply has the update digest and the trace commitment. A frame per stripe follows."""
 
-    run_id: Digest
     slot: Slot
     stripe_digests: tuple[Digest, ...]
     # Each with its chunk index.
@@ -54,8 +54,17 @@ class ExecuteSlot(Message, frozen=True, tag=True):
     training: Training = ()
 
 
+class MeasureLoss(Message, frozen=True, tag=True):
+    """The reply has the held-out loss. The other fields and the frames are as in `ExecuteSlot`."""
+
+    round_number: int
+    stripe_digests: tuple[Digest, ...]
+    chunks: tuple[tuple[int, DatasetChunk], ...]
+    exclusions: tuple[Exclusion, ...] = ()
+    training: Training = ()
+
+
 class VerifyProof(Message, frozen=True, tag=True):
-    run_id: Digest
     proof: FraudProof
     public_key: PublicKey
     training: Training = ()
@@ -71,7 +80,7 @@ class ProbeSlot(Message, frozen=True, tag=True):
     slot_index: int
 
 
-Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot
+Task = ExecuteSlot | MeasureLoss | VerifyProof | VerifyProgram | ProbeSlot
 
 
 class WorkerRequest(Message, frozen=True):
@@ -83,6 +92,7 @@ class WorkerReply(Message, frozen=True):
     error: str | None = None
     # As in `ExecutionFailedError`.
     is_program_defect: bool = False
+    loss_micronats: int | None = None
 
 
 def _read_exactly(byte_count: int) -> bytes:
@@ -95,29 +105,42 @@ def _read_frame() -> bytes:
     return _read_exactly(int.from_bytes(_read_exactly(LENGTH_BYTES)))
 
 
-def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, ...]:
+def _read_weights(stripe_digests: tuple[Digest, ...]) -> Weights:
+    stripes = tuple(deserialize_weights(_read_frame()) for _ in stripe_digests)
+    return Weights(stripe_digests, stripes)
+
+
+def _build_dataset(program: Program, task: ExecuteSlot | MeasureLoss) -> PartialDataset:
+    dataset = PartialDataset(program.recipe.dataset, added=list_added_specs(task.training))
+    for chunk_index, chunk in task.chunks:
+        dataset.set_chunk(chunk_index, chunk)
+    return dataset
+
+
+def _perform_task(setup: Setup, program: Program, task: Task) -> WorkerReply:
+    run_id = compute_run_id(setup.manifest)
     match task:
-        case ExecuteSlot(run_id, slot, stripe_digests, chunks, exclusions, training):
-            stripes = None
-            if program.reads_weights:
-                stripes = tuple(deserialize_weights(_read_frame()) for _ in stripe_digests)
-            dataset = PartialDataset(program.recipe.dataset, added=list_added_specs(training))
-            for chunk_index, chunk in chunks:
-                dataset.set_chunk(chunk_index, chunk)
-            inputs = (
-                Weights(stripe_digests, stripes),
-                apply_amendments(program, slot, dataset, Amendments(exclusions, training)),
-            )
-            result = execute_contribution(program, slot, *inputs).compute_result(run_id, slot)
-            return result.update_digest, result.trace_commitment
-        case VerifyProof(run_id, proof, public_key, training):
+        case ExecuteSlot(slot, stripe_digests, _, exclusions, training):
+            weights = (_read_weights if program.reads_weights else Weights)(stripe_digests)
+            amendments = Amendments(exclusions, training)
+            dataset = apply_amendments(program, slot, _build_dataset(program, task), amendments)
+            execution = execute_contribution(program, slot, weights, dataset)
+            result = execution.compute_result(run_id, slot)
+            return WorkerReply((result.update_digest, result.trace_commitment))
+        case MeasureLoss(round_number, stripe_digests, _, exclusions, training):
+            weights = _read_weights(stripe_digests)
+            chunk_map = ChunkMap(Amendments(exclusions, training), round_number)
+            byte_ranges = program.get_held_out_ranges()
+            dataset = chunk_map.build_view(_build_dataset(program, task), byte_ranges)
+            return WorkerReply(loss_micronats=measure_loss(program, weights, dataset).micronats)
+        case VerifyProof(proof, public_key, training):
             verify_fraud_proof(run_id, program, proof, public_key, training)
         case VerifyProgram():
             digests = setup.manifest.extensions.self_test_digests
             verify_installed_program(program, setup.manifest.program_digest, digests)
         case ProbeSlot(slot_index):
-            return (hash_values("probe", Probe(program).compute_trace(slot_index)),)
-    return ()
+            return WorkerReply((hash_values("probe", Probe(program).compute_trace(slot_index)),))
+    return WorkerReply()
 
 
 def _serve_requests(replies: BinaryIO) -> None:
@@ -127,7 +150,7 @@ def _serve_requests(replies: BinaryIO) -> None:
     while True:
         try:
             task = decode(_read_frame(), WorkerRequest).task
-            reply = WorkerReply(_perform_task(setup, program, task))
+            reply = _perform_task(setup, program, task)
         except RoundledgerError as error:
             is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect
             reply = WorkerReply(error=str(error), is_program_defect=is_defect)

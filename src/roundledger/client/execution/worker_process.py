@@ -57,6 +57,9 @@ class WorkerProcess:
 
     async def call(self, task: Task, stripes: Iterable[Buffer] = ()) -> tuple[Digest, ...]:
         """Return the digests of the reply, or raise `ExecutionFailedError`."""
+        return (await self.fetch_reply(task, stripes)).digests
+
+    async def fetch_reply(self, task: Task, stripes: Iterable[Buffer] = ()) -> WorkerReply:
         try:
             for frame in (encode(WorkerRequest(task)), *stripes):
                 self._writer.write(len(frame).to_bytes(LENGTH_BYTES))
@@ -70,7 +73,7 @@ class WorkerProcess:
             raise ExecutionFailedError(f"worker process {self._process.pid} exited") from error
         if reply.error is not None:
             raise ExecutionFailedError(reply.error, reply.is_program_defect)
-        return reply.digests
+        return reply
 
     async def stop(self) -> None:
         with suppress(ProcessLookupError):

@@ -24,6 +24,7 @@ from roundledger.protocol.takedowns import merge_exclusions, select_exclusions
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
+from roundledger.server.referee.restarted_slots import RestartedSlots
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.installed_programs import (
@@ -90,6 +91,8 @@ class Evaluator:
         self._engine = engine
         self._get_state = get_state
         self._confirmer = confirmer
+        self._constants = context.constants
+        self._restarted_slots = RestartedSlots(context.disk)
         is_plugin = not is_built_in(manifest.recipe.program.name)
         self._confirmation_count = settings.plugin_confirmations if is_plugin else 1
         # One more than can run, so that a download overlaps the executions.
@@ -190,8 +193,10 @@ class Evaluator:
         subject = f"the slot of host {slot.host_index} in round {slot.round_number}"
         with self._enter_queue(slot):
             inputs = await self._load_inputs(slot, case.stripe_weights, case.named_digest)
+            own_outcomes: set[SlotResult | str] = set()
             for confirmation_count in (count, max(count, MIN_RETRIAL_CONFIRMATIONS)):
                 outcomes = await self._run_trial(slot, *inputs, confirmation_count)
+                own_outcomes.add(outcomes[0])
                 results = [outcome for outcome in outcomes if isinstance(outcome, SlotResult)]
                 if results and len(set(outcomes)) == 1:
                     await self._confirm_sources(case.header, inputs[1])
@@ -216,6 +221,13 @@ class Evaluator:
             raise CorruptMemoryError(
                 f"the referee no longer passes its self-test: {error}"
             ) from error
+        # The self-test executes new program objects, so it misses a wrong value in those in use.
+        if differs_only_locally and (is_built_in(program_name) or len(own_outcomes) == 1):
+            message = f"only the referee's own execution of {subject} differs from its workers'"
+            if await self._restarted_slots.request_restart(slot, self._requested_slots):
+                raise CorruptMemoryError(message)
+            if is_built_in(program_name):
+                raise ExecutionFailedError(f"{message}, also after a restart; check its device")
         if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
             raise NoResultError(failures[0])
         raise NoResultError(
@@ -276,6 +288,7 @@ class Evaluator:
         # A worker's failure waits for the local execution, which discards damaged inputs.
         failures: list[ExecutionFailedError] = []
         outcomes = await run_concurrently(map(compute_outcome, range(1 + confirmation_count)))
+        self._constants.verify_values()
         await self.verify_release()
         for failure in failures:
             if not failure.is_program_defect:

@@ -1,20 +1,37 @@
 """Measures the held-out loss of committed rounds and logs it."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable
 
 from roundledger.protocol.checkpoints import build_checkpoint
-from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.entries import RecordLateLoss, RecordLoss
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
-from roundledger.protocol.manifest import MILLION
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
+from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.evaluator import Evaluator
-from roundledger.training.dataset import list_chunk_indexes
-from roundledger.training.execution import rehash_inputs
+from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.execution import ExecutionFailedError
+from roundledger.training.held_out_loss import measure_loss
+from roundledger.training.registry import is_built_in
+from roundledger.training.weights import Weights
+
+# A loss is computed in floating point. These are the relative differences that another thread
+# count explains, and that another type of device explains.
+MAX_ROUNDING_ERROR = 1e-3
+MAX_DEVICE_ERROR = 1e-2
+
+logger = logging.getLogger(__name__)
+
+
+def _are_close(first: int | None, second: int | None, tolerance: float) -> bool:
+    if first is None or second is None:
+        return first == second
+    return math.isclose(first, second, rel_tol=tolerance, abs_tol=1)
 
 
 class LossRecorder:
@@ -23,11 +40,13 @@ class LossRecorder:
         context: NodeContext,
         follower: LedgerFollower,
         evaluator: Evaluator,
+        confirmer: Confirmer,
         get_standby_delay_ms: Callable[[], int],
     ) -> None:
         self._problems = context.problems
         self._follower = follower
         self._evaluator = evaluator
+        self._confirmer = confirmer
         self._resources = evaluator.resources
         self._downloader = evaluator.downloader
         self._get_standby_delay_ms = get_standby_delay_ms
@@ -87,19 +106,46 @@ class LossRecorder:
         byte_ranges = resources.program.get_held_out_ranges()
         self._evaluator.refresh_exclusions()
         dataset = await resources.load_ranges(self._downloader, commit.round_number, byte_ranges)
+        inputs = weights, dataset
         with resources.discard_corrupt_inputs():
-            await asyncio.to_thread(rehash_inputs, weights, dataset, byte_ranges)
-        loss = None
+            own = await asyncio.to_thread(measure_loss, resources.program, *inputs)
         try:
-            loss = await asyncio.to_thread(resources.program.compute_loss, weights, dataset)
-            if loss is not None and math.isfinite(loss) and 0 <= loss * MILLION <= MAX_INTEGER:
-                self._problems.clear_problem("loss_unavailable")
-                return round(float(loss) * MILLION)
-            outcome = f"returned {loss}"
-        except Exception as error:
-            outcome = f"raised {error!r}"
-        self._problems.report_problem(
-            "loss_unavailable",
-            f"round {commit.round_number} has no loss: the program's compute_loss {outcome}",
+            micronats = await self._confirm_micronats(own.micronats, commit.round_number, *inputs)
+            failure = f"the program's compute_loss {own.failure or 'gives no single result'}"
+        except ExecutionFailedError as error:
+            micronats, failure = None, f"no worker confirms it: {error}"
+        if micronats is None or micronats == NON_FINITE_MICRONATS:
+            message = f"round {commit.round_number} has no loss: {failure}"
+            self._problems.report_problem("loss_unavailable", message)
+        else:
+            self._problems.clear_problem("loss_unavailable")
+        return micronats
+
+    async def _confirm_micronats(
+        self, own: int | None, round_number: int, weights: Weights, dataset: Dataset
+    ) -> int | None:
+        """Return `own` if a worker agrees, and otherwise its median with two workers' values."""
+        program = self._resources.program
+        first = await self._confirmer.measure_loss(program, round_number, weights, dataset)
+        if _are_close(own, first, MAX_ROUNDING_ERROR):
+            return own
+        logger.warning(
+            "the loss of round %d is %s here, and %s in a worker", round_number, own, first
         )
-        return None if loss is None or loss < 0 else NON_FINITE_MICRONATS
+        await self._confirmer.discard_state()
+        second = await self._confirmer.measure_loss(program, round_number, weights, dataset)
+        if (
+            is_built_in(program.recipe.program.name)
+            and None not in (own, first)  # Either process may lack memory.
+            and _are_close(first, second, MAX_ROUNDING_ERROR)
+            and not _are_close(own, first, MAX_DEVICE_ERROR)
+        ):
+            raise CorruptMemoryError(
+                f"the loss of round {round_number} is {own} micronats, but {first} in two workers"
+            )
+        values = sorted(value for value in (own, first, second) if value is not None)
+        if len(values) == 3 or (
+            len(values) == 2 and _are_close(values[0], values[1], MAX_ROUNDING_ERROR)
+        ):
+            return values[1]
+        return None

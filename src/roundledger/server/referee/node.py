@@ -28,7 +28,7 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, Ree
 from roundledger.protocol.api.watching import REPORT_FAKE
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
-from roundledger.protocol.digests import hash_object
+from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import Commit, PresumeFakes, StruckSelection
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
@@ -42,7 +42,7 @@ from roundledger.server.node import NodeContext
 from roundledger.server.probed_disk import create_probed_disk
 from roundledger.server.referee.cases import Case, Share, list_cases
 from roundledger.server.referee.confirmer import Confirmer
-from roundledger.server.referee.evaluator import MIN_SHARED_QUEUE_FACTOR, Evaluator
+from roundledger.server.referee.evaluator import MIN_SHARED_QUEUE_FACTOR, Evaluator, NoResultError
 from roundledger.server.referee.fake_reports import FakeReports
 from roundledger.server.referee.hints import Hints
 from roundledger.server.referee.judge import Judge
@@ -58,6 +58,7 @@ from roundledger.training.execution import Execution, ExecutionFailedError
 MIN_SCHEDULING_INTERVAL_MS = 20
 # Aggregators that lost an update ask for it once per stripe and copy.
 MAX_CACHED_EXECUTIONS = 8
+MAX_CACHED_FALSE_UPDATES = 1024
 # One wrong value can spoil one execution of a correct header.
 MAX_REPAIR_EXECUTIONS = 2
 
@@ -94,11 +95,13 @@ class Referee:
         )
         self._repairs: SingleFlight[Header, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
+        # The confirmed update digest of each header that names another one.
+        self._false_updates: LruCache[Header, Digest] = LruCache(MAX_CACHED_FALSE_UPDATES)
         self._job_event, self._overload_event = asyncio.Event(), asyncio.Event()
         self._suspect_cases = SuspectCases(context.disk, context.problems, self._job_event.set)
         self._judge = judge = Judge(context, settings, follower, self._evaluator, confirmer)
         self._losses = LossRecorder(
-            context, follower, self._evaluator, self._compute_standby_delay_ms
+            context, follower, self._evaluator, confirmer, self._compute_standby_delay_ms
         )
         self._hints = Hints(follower, self._job_event.set)
         self._reports = FakeReports(
@@ -107,6 +110,8 @@ class Referee:
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
         self._lost_bases = LostBases(context, follower, judge)
         self._has_passed_self_test = False
+        # From request handlers, whose errors end only the request.
+        self._fatal_errors: asyncio.Queue[CorruptMemoryError] = asyncio.Queue()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
         follower.defer_first_anchor()
@@ -128,6 +133,7 @@ class Referee:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
+            group.create_task(self._raise_fatal_error())
             group.create_task(self._suspect_cases.load_cases())
             await self._pass_self_test()
             group.create_task(self._reports.run())
@@ -136,6 +142,9 @@ class Referee:
             if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
             await self._schedule_jobs(group)
+
+    async def _raise_fatal_error(self) -> None:
+        raise await self._fatal_errors.get()
 
     def _compute_standby_delay_ms(self) -> int:
         """A referee that the owner has removed delays nobody."""
@@ -360,7 +369,24 @@ class Referee:
                 return execution
         if not self._has_passed_self_test:
             raise UnavailableError("this referee has not passed its self-test")
+        if self._false_updates.get(header) != execution.update_digest:
+            await self._confirm_repair(request, execution)
+            self._false_updates.put(header, execution.update_digest)
         return execution
+
+    async def _confirm_repair(self, request: ReexecuteRequest, execution: Execution) -> None:
+        """The executions so far shared one program object, and a refusal gives the update up."""
+        case = Case(request.header, request.stripe_weights)
+        try:
+            result, *_ = await self._repair_evaluator.confirm_result(case)
+        except NoResultError:
+            return
+        except RoundledgerError as error:
+            if isinstance(error, CorruptMemoryError):
+                self._fatal_errors.put_nowait(error)
+            raise UnavailableError(f"the re-execution is not confirmed: {error}") from error
+        if result.update_digest != execution.update_digest:
+            raise UnavailableError("a worker contradicts the re-execution")
 
 
 def _build_update_tree(execution: Execution) -> MerkleTree:
