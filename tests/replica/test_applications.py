@@ -1,7 +1,7 @@
 """The replicas' queues of applications, on the simulated loop."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 import pytest
@@ -19,7 +19,7 @@ from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import caller_address
 from roundledger.server.replica.admission import queue, sign_up
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.loop import SimulatedLoop, wait_until
+from tests.simulation.loop import CURRENT_PROCESS, SimulatedLoop, wait_until
 from tests.support.links import build_application, build_link_token, build_party_enrollment
 from tests.support.runs import build_test_run, derive_key
 
@@ -193,3 +193,32 @@ def test_replayed_application_gets_a_bounded_number_of_replies():
         assert reply_count == sign_up.APPLICATIONS_PER_SECOND // 2
 
     run_scenario(check_rate)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+@pytest.mark.parametrize("is_party", [False, True])
+def test_one_replica_with_a_wrong_clock_decides_no_expiry(is_party, is_expired):
+    token = build_link_token(KEYED_RUN, 1, is_party=is_party, expiry_seconds=50)
+
+    async def send_request(cluster, number):
+        if not is_party:
+            return await apply_from(cluster, "address", create_application(number, token))
+        request = EnrollRequest(build_party_enrollment(RUN, token, derive_key("party", number)))
+        transport = cluster.network.create_transport("client")
+        return await transport.call("replica-0", ENROLL, request, timeout_ms=20_000)
+
+    async def check_expiry(cluster, _):
+        def read_clock():
+            process = CURRENT_PROCESS.get()
+            is_wrong = process is None or process.name == "replica-0"
+            return 100 * (is_expired != is_wrong)
+
+        with patch("time.time", read_clock):
+            with pytest.raises(InvalidRequestError) if is_expired else nullcontext():
+                await send_request(cluster, 0)
+            cluster.kill_process("replica-2")
+            await asyncio.sleep(5)
+            with pytest.raises(UnavailableError, match="clocks"):
+                await send_request(cluster, 1)
+
+    run_scenario(check_expiry)

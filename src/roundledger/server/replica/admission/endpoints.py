@@ -6,15 +6,19 @@ from roundledger.server.replica.admission.profiles import ProfileService
 from roundledger.server.replica.admission.rankings import RankingService
 from roundledger.server.replica.admission.sign_up import SignUpService
 from roundledger.server.replica.admission.succession import SuccessionService
+from roundledger.server.replica.admission.wall_clocks import WallClocks
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.writes import WriteService
+from roundledger.server.replica.peer_api import GET_WALL_CLOCK
 from roundledger.server.replica.state.applier import Applier
 
 
 def bind_admission_endpoints(
     service: Service, context: NodeContext, applier: Applier, writes: WriteService
 ) -> None:
-    SignUpService(context.run, applier, writes).bind_endpoints(service)
+    clocks = WallClocks(context)
+    service.bind(GET_WALL_CLOCK, clocks.read_own_clock)
+    SignUpService(context.run, applier, writes, clocks).bind_endpoints(service)
     ProfileService(applier, writes).bind_endpoints(service)
     SuccessionService(context, applier, writes).bind_endpoints(service)
     RankingService(applier).bind_endpoints(service)

@@ -1,7 +1,6 @@
 """Answers the holders of sign-up links, and shows the owner their applications."""
 
 import asyncio
-import time
 from datetime import UTC, datetime
 
 from roundledger.concurrency import get_monotonic_ms
@@ -20,6 +19,7 @@ from roundledger.protocol.rpc import Service, caller_address
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.admission.queue import ApplicationQueue
+from roundledger.server.replica.admission.wall_clocks import WallClocks
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.state.applier import Applier
 
@@ -35,14 +35,16 @@ MAX_APPLICATION_BYTES = 4096
 QUEUE_PAGE_COUNT = 1000
 
 
-def _check_expiry(link: SignUpLink) -> None:
-    if time.time() >= link.expiry_seconds:
-        expiry = datetime.fromtimestamp(link.expiry_seconds, UTC)
-        raise InvalidRequestError(f"{link.name} expired at {expiry:%Y-%m-%d %H:%M} UTC")
+def _build_expiry_error(link: SignUpLink) -> InvalidRequestError:
+    expiry = datetime.fromtimestamp(link.expiry_seconds, UTC)
+    return InvalidRequestError(f"{link.name} expired at {expiry:%Y-%m-%d %H:%M} UTC")
 
 
 class SignUpService:
-    def __init__(self, run: Run, applier: Applier, writes: WriteService) -> None:
+    def __init__(
+        self, run: Run, applier: Applier, writes: WriteService, clocks: WallClocks
+    ) -> None:
+        self._clocks = clocks
         self._run = run
         self._applier = applier
         self._state = applier.state
@@ -61,18 +63,23 @@ class SignUpService:
     async def enroll_key(self, request: EnrollRequest) -> EnrollReply:
         """An enrolled key repeats this request at each start, also after its link's expiry."""
         invite = request.enrollment.invite.body
-        if (link := invite.link) and link.party and time.time() >= link.expiry_seconds:
+        if (
+            (link := invite.link)
+            and link.party
+            and find_enrolled_index(self._state, invite) is None
+            and await self._clocks.has_passed(link.expiry_seconds)
+        ):
             await self._applier.synchronize()
             if find_enrolled_index(self._state, invite) is None:
                 async with self._limiter.track_request(None):
-                    _check_expiry(link)
+                    raise _build_expiry_error(link)
         return await self._writes.enroll(request)
 
     async def apply(self, request: admission.ApplyRequest) -> admission.ApplyReply:
         await self._limit_rate()
         await self._writes.log_inherited_orders()
         await self._applier.prepare_read(Read())
-        return self._judge_application(request.application)
+        return await self._judge_application(request.application)
 
     async def list_applications(self, request: admission.QueueRead) -> admission.QueueReply:
         verify_signature(self._run.run_id, request.proof, self._run.manifest.owner_key)
@@ -91,7 +98,7 @@ class SignUpService:
         )
         return admission.LinksReply(state.position, tuple(links))
 
-    def _judge_application(self, application: Application) -> admission.ApplyReply:
+    async def _judge_application(self, application: Application) -> admission.ApplyReply:
         """It has no barrier: a replica that lags errs only until the next renewal."""
         state, queue, form = self._state, self._queue, application.form.body
         invite = form.build_invite(self._run.manifest.owner_key)
@@ -105,11 +112,12 @@ class SignUpService:
         except RejectedCommandError as error:
             raise InvalidRequestError(str(error)) from error
         if not queue.renew_application(invite_id, encoded_application := encode(application)):
-            if invite_id not in queue:
-                _check_expiry(form.link.body)
+            link = form.link.body
+            if invite_id not in queue and await self._clocks.has_passed(link.expiry_seconds):
+                raise _build_expiry_error(link)
             queue.check_capacity(invite_id, address)
             verify_application(self._run, application)
-            queue.add_application(invite_id, form.link.body.link_id, encoded_application, address)
+            queue.add_application(invite_id, link.link_id, encoded_application, address)
         delay_ms = max(MIN_RENEWAL_DELAY_MS, 1000 * len(queue) // RENEWALS_PER_SECOND)
         return admission.ApplyReply(state.position, None, min(delay_ms, MAX_RENEWAL_DELAY_MS))
 
