@@ -16,4 +16,4 @@ observable. A rule that acquits the honest host acquits that cheater, which brea
 - For the first row, volunteers re-execute a final contribution before they enroll. One match must pass, or
   [colluders could lock them out](final-fakes-as-references.md).
 
-The remedy is the owner's pardon. `tests/referee/test_known_issues.py` has the first row as an expected failure.
+The remedy is the owner's pardon. `tests/referee/test_wrong_result_limits.py` has the first row as an expected failure.

@@ -24,9 +24,12 @@ screener's own statistics are built from those.
 | `pin_final_state` | A state older than the requested one | Its round is checked against both bounds |
 | Updates, deltas, weights, sums, parities, backups | None: they are verified by digest or by the round's sum | |
 | Reports, proposals, polls of the log | None: they have checksums | |
-| A relay's `is_stored` | `stored` with one copy too few, until repair copies it. Finality needs each member's own report | Unchanged |
-| The sketch seed | Near-duplicates of one round go unnoticed | Unchanged |
+| A relay's `is_stored` | `stored` with one copy too few, until repair copies it. Finality needs each member's own report | The reply has a checksum |
+| The sketch seed | Near-duplicates of one round go unnoticed | Two replicas must agree. One suffices if no two do, because finality waits for the screen |
 
-**Tests.** `tests/aggregator/test_screening.py`, `test_one_wrong_reexecuted_count_prunes_no_update`, and the faulty replica of
+Echoing the stored record's checksum instead of a flag was not built, because the flag already comes from a lookup by the update's digest.
+A wrong float in the screen's own computation remains. It moves an additional audit, which convicts nobody by itself.
+
+**Tests.** `tests/aggregator/test_wrong_replies.py`, `tests/aggregator/test_screening.py`, `test_one_wrong_reexecuted_count_prunes_no_update`, and the faulty replica of
 `test_abandoned_commits_are_derived_again`. A first version of the last one corrupted the replies to one aggregator only, and passed
 without the fix, because that member copied the delta from its peers.

@@ -8,6 +8,7 @@ from roundledger.protocol.api.stripes import GET_DELTA, GET_SUM, GET_UPDATES, UP
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import (
     InProgressError,
+    InvalidRequestError,
     NotFoundError,
     QueuedError,
     RequestError,
@@ -57,7 +58,9 @@ class RetryPolicy:
 
 _MESSAGE_POLICY = RetryPolicy(repeats_silent_attempts=True)
 # Buffers hide an upload's progress, and a link that is slow for a delta is no faster for an update.
-_UPLOAD_POLICY = RetryPolicy(similar_endpoint_name=GET_DELTA.name)
+_UPLOAD_POLICY = RetryPolicy(
+    refusal_types=(InvalidRequestError,), refusal_count=2, similar_endpoint_name=GET_DELTA.name
+)
 _ROUND_OBJECT_POLICY = RetryPolicy(missing_fraction=0)
 # A node slows these down on purpose when its link is full, so a second copy would only add load.
 _BULK_OBJECT_POLICY = RetryPolicy(missing_fraction=0, hedges_slow_transfers=False)

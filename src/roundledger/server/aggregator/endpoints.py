@@ -2,6 +2,7 @@
 
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead
+from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import BulkMessage, Message, Unsigned
@@ -24,7 +25,7 @@ class RelayRequest(BulkMessage, frozen=True):
     payloads: tuple[memoryview | None, ...]
 
 
-class RelayReply(Message, frozen=True):
+class RelayReply(CheckedMessage, frozen=True):
     # For each update, whether it is durable on the receiver's disk.
     is_stored: tuple[bool, ...]
     # For a request without payloads: whether the receiver writes, or wrote, each to the group.

@@ -137,13 +137,18 @@ class StatisticsProvider:
                 rows.update(zip(indexes, batch_rows, strict=True))
         return [rows[index] for index in range(len(digests))]
 
+    async def _fetch_sketch_seed(self, commit_index: int) -> Digest:
+        """Finality waits for this, so one replica suffices if no other has the beacon chain."""
+        ledger, request = self._store.ledger, Read(min_log_index=commit_index)
+        with suppress(UnavailableError):
+            return await ledger.read_confirmed(GET_SKETCH_SEED, request, lambda reply: reply.seed)
+        return (await ledger.call_replica(GET_SKETCH_SEED, request)).seed
+
     async def _collect_statistics(
         self, commit: StripeCommit, host_indexes: Sequence[int], commit_index: int
     ) -> StripeStatistics:
         store, stripe = self._store, self._store.stripe
-        seed = (
-            await store.ledger.call_replica(GET_SKETCH_SEED, Read(min_log_index=commit_index))
-        ).seed
+        seed = await self._fetch_sketch_seed(commit_index)
         async with self._permits:
             # The collector keeps a sum and optimizer moments in memory, so it starts only now.
             await self._pacer.wait_for_distribution()

@@ -10,6 +10,7 @@ from typing import NamedTuple, NoReturn
 from roundledger.concurrency import TaskScope
 from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.server.aggregator.endpoints import (
@@ -163,7 +164,8 @@ class Relay:
                 tuple(stored.label.siblings if stored else None for stored in objects),
                 tuple(memoryview(stored.data) if stored else None for stored in objects),
             )
-            return (await peers.call(name, RELAY_UPDATES, request)).is_stored
+            verify_checksum(reply := await peers.call(name, RELAY_UPDATES, request))
+            return reply.is_stored
 
         def create_queue(name: str) -> _MemberQueue:
             is_own = name == peers.own_name
