@@ -91,6 +91,10 @@ def read_files(path):
 
 
 def test_draft_and_refusal_leave_the_stopped_nodes_as_they_are(root):
+    with start_cluster(root / "run"), start_volunteer(root / "run", "second-host"):
+        run_json("resume", root / "run")  # The nodes stop with rounds that are not final.
+        head_round = run_json("status", root / "run")["head_round"]
+        wait_for_status(root / "run", lambda status: status["head_round"] > head_round + 1)
     expected = read_files(root / "run")
     read_refusal("restore", root / "run", root / "refused", "--round", 999)
     run_json("restore", root / "run", root / "new", "--draft")

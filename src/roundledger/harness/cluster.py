@@ -369,7 +369,8 @@ class LocalCluster:
             )
             for problem in health.problems:
                 key = name, problem.code
-                if problem.code.startswith("ledger_") and key not in logged_problems:
+                is_fatal = problem.is_disabling and problem.code.startswith("ledger_")
+                if is_fatal and key not in logged_problems:
                     logged_problems.add(key)
                     logger.warning("%s is not ready: %s", name, problem.message)
 

@@ -20,9 +20,10 @@ from roundledger.server.ledger_identity.markers import mark_copied_directory
 from roundledger.storage.disk import FileDisk, lock_directory
 from roundledger.storage.local_files import RECOVERY_DIRECTORY_NAME
 
-# An aggregator's larger files become symbolic links. It only reads, replaces or unlinks those of
-# committed rounds, and a held ledger takes no upload.
-MAX_COPIED_FILE_BYTES = 1024 * 1024
+# An aggregator reads, replaces or unlinks the files in these directories, so the copy has symbolic
+# links to them. It appends to those of open rounds, and to the results of final ones.
+_LINKED_DIRECTORY_NAMES = {"final", "initial-weights", "shards", "snapshots", "sums", "weights"}
+_RESULT_SUFFIX = ".result"
 _DATA_NAME = "data"
 
 
@@ -77,10 +78,12 @@ class StoppedNodes:
             return [item for item in names if Path(parent, item) in paths]
 
         def copy_file(source: str, destination: str) -> None:
-            if is_replica or Path(source).stat().st_size <= MAX_COPIED_FILE_BYTES:
-                shutil.copy2(source, destination)
+            path = Path(destination)
+            is_linked = _LINKED_DIRECTORY_NAMES.intersection(path.relative_to(target.path).parts)
+            if is_linked and not is_replica and path.suffix != _RESULT_SUFFIX:
+                path.symlink_to(Path(source).absolute())
             else:
-                Path(destination).symlink_to(Path(source).absolute())
+                shutil.copy2(source, path)
 
         for source, path in (node.path, target.path), (data_path, target.path / _DATA_NAME):
             if source:
