@@ -2,7 +2,6 @@
 replicas."""
 
 import asyncio
-import re
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -17,7 +16,6 @@ from tests.support.restores import imitate_volume_snapshot
 
 REPLICA_NAMES = "replica-0", "replica-1", "replica-2"
 RESTORED_AGGREGATOR_NAMES = "aggregator-0", "aggregator-1"
-RESTORED_FOLLOWER_NAMES = *RESTORED_AGGREGATOR_NAMES, "referee-0"
 
 
 class ForkedRun:
@@ -36,11 +34,6 @@ class ForkedRun:
             yield
         finally:
             child.kill()
-
-    async def set_window(self, seconds):
-        path, line = self.root / "run/run.toml", f"window_seconds = {seconds}"
-        path.write_text(re.sub(r"(?m)^window_seconds = .*", line, path.read_text()))
-        await asyncio.to_thread(run_json, "amend", "timing", path.parent)
 
     async def wait_for_status(self, condition=lambda _: True):
         async with asyncio.timeout(TIMEOUT_SECONDS):
@@ -88,18 +81,26 @@ class ForkedRun:
             self.cluster.start_nodes(name)
 
     async def create_fork(self):
-        """Leave all nodes but aggregator-2 on a second history, which has finalized nothing."""
+        """Leave the replicas and two aggregators on a second history, which has finalized nothing.
+
+        The referee is the only auditor, so no round becomes final while it is stopped.
+        """
         cluster = self.cluster
         with self.start_volunteer(0):
             await self.wait_for_status(lambda status: status.final_round)
-        await self.set_window(3_600)
+            await asyncio.to_thread(run_json, "pause", self.root / "run")
+            await self.wait_for_status(
+                lambda status: not status.open_round and not status.non_final_round_count
+            )
+        await asyncio.to_thread(run_json, "resume", self.root / "run")
         await self.save_directories("backup", cluster.nodes)
-        cluster.start_nodes(*cluster.nodes)
-        await cluster.wait_until_ready()
+        names = [name for name in cluster.nodes if name != "referee-0"]
+        cluster.start_nodes(*names)
+        await cluster.wait_until_ready(*names)
         await self.commit_rounds(0)
-        await self.save_directories("latest", cluster.nodes)
-        await self.restore_directories("backup", REPLICA_NAMES + RESTORED_FOLLOWER_NAMES)
-        await cluster.wait_until_ready()
+        await self.save_directories("latest", names)
+        await self.restore_directories("backup", names := REPLICA_NAMES + RESTORED_AGGREGATOR_NAMES)
+        await cluster.wait_until_ready(*names)
         return await self.commit_rounds(1)
 
 
@@ -114,11 +115,15 @@ def test_run_continues_after_a_majority_of_a_group_followed_a_backup(
     async def follow_procedure(run, cluster):
         fork = await run.create_fork()
         if has_final_rounds:
-            await run.set_window(0.2)
+            cluster.start_nodes("referee-0")
             await run.wait_for_status(lambda status: status.final_round >= fork.head_round)
         await run.save_directories("fork", REPLICA_NAMES)
         await run.restore_directories("latest", (*REPLICA_NAMES, "aggregator-2"))
-        await run.delete_anchors(RESTORED_FOLLOWER_NAMES)
+        await run.delete_anchors(RESTORED_AGGREGATOR_NAMES)
+        if has_final_rounds:
+            await run.delete_anchors(["referee-0"])
+        else:
+            cluster.start_nodes("referee-0")
         for name in RESTORED_AGGREGATOR_NAMES if has_final_rounds else ():
             assert "backup" in await run.wait_for_problem(name, "ledger_contradiction")
         if is_fork_kept:
@@ -138,7 +143,6 @@ def test_run_continues_after_a_majority_of_a_group_followed_a_backup(
                 arguments = "invite", tmp_path / "run", "--role", "host"
                 run.invites.append((await asyncio.to_thread(run_command, *arguments)).stdout)
             await follow_procedure(run, cluster)
-            await run.set_window(0.2)
             head_round = (await run.commit_rounds(1)).head_round
             status = await run.wait_for_status(lambda status: status.final_round >= head_round)
             assert not status.conviction_count
