@@ -31,6 +31,7 @@ from roundledger.client.enrollment.sign_up import Applicant, summarize_machine
 from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
 from roundledger.client.local.machine import Machine
 from roundledger.client.local.saved_options import VolunteerOptions, load_options, save_options
+from roundledger.client.local.service import exit_with_service
 from roundledger.client.local.state_directory import (
     find_latest_invitation,
     find_state_directory,
@@ -80,6 +81,7 @@ class _Volunteer(NamedTuple):
 class ParticipantRunner:
     def __init__(self, command: str, state_directory: Path | None, **given_options: Any) -> None:
         """`command` is join or audit. Options that are None keep their saved or default values."""
+        exit_with_service()
         if invites := given_options.pop("invites", None):
             options = VolunteerOptions(
                 invites=_split_invites(invites), holds_all_keys=bool(state_directory)

@@ -14,6 +14,7 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 
 _FILE_KIND = "volunteer-options"
 _BYTES_PER_MEGABIT = 125_000
+_GPU_VARIABLES = ("CUDA_VISIBLE_DEVICES", "CUDA_DEVICE_ORDER")
 
 
 class VolunteerOptions(Message, frozen=True, kw_only=True):
@@ -32,6 +33,8 @@ class VolunteerOptions(Message, frozen=True, kw_only=True):
     holds_all_keys: bool = False
     name: str | None = None
     team: str | None = None
+    # The values of `_GPU_VARIABLES` at the last start, which determine what `device` selects.
+    gpu_variables: dict[str, str] = {}
 
     def __repr__(self) -> str:
         return "VolunteerOptions()"  # An invite is a secret.
@@ -51,6 +54,8 @@ class VolunteerOptions(Message, frozen=True, kw_only=True):
 
 
 def save_options(directory: Path, command: str, options: VolunteerOptions) -> None:
+    gpu_variables = {name: os.environ[name] for name in _GPU_VARIABLES if name in os.environ}
+    options = replace(options, gpu_variables=gpu_variables)
     write_record_file(directory / f"{command}.options", _FILE_KIND, options, is_secret=True)
 
 

@@ -5,8 +5,10 @@ Outside the schedule the command's process does not exist, so the GPU and all me
 
 import asyncio
 import os
+import re
 import subprocess
 import sys
+import time
 from asyncio.subprocess import PIPE
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,8 +16,10 @@ from datetime import datetime
 from pathlib import Path
 from typing import cast
 
+from roundledger.client.local.saved_options import load_options
+from roundledger.client.local.service_directories import format_service_name
 from roundledger.client.local.service_schedule import read_schedule
-from roundledger.protocol.digests import hash_bytes
+from roundledger.network.child_processes import exit_with_parent
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.local_files import write_file
 
@@ -24,10 +28,14 @@ POLL_SECONDS = 1
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 30, 1800
 STOP_TIMEOUT_SECONDS = 60
 # A user's service manager does not have the shell's environment.
-_INHERITED_VARIABLES = (
-    *("PATH", "CC", "CUDA_VISIBLE_DEVICES", "LD_LIBRARY_PATH", "PYTHONPATH", "SSL_CERT_FILE"),
-    *("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy", "XDG_STATE_HOME"),
+_INHERITED_VARIABLES = re.compile(
+    r"PATH|CC|LD_LIBRARY_PATH|PYTHON(PATH|HOME|USERBASE)|TZ|TZDIR|XDG_(STATE|CACHE)_HOME"
+    r"|(?i:(https|no)_proxy)|(CUDA|NUMBA|PYTORCH|SSL_CERT|TRITON)_\w+",
+    re.ASCII,
 )
+_SERVICE_PID_VARIABLE = "ROUNDLEDGER_SERVICE_PID"
+# Control characters, and the surrogates that stand for bytes of a path that are not UTF-8.
+_UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f\udc80-\udcff]")
 _FINAL_OUTCOMES = (b'"outcome": "run_complete"', b'"outcome": "convicted"')
 
 
@@ -36,18 +44,29 @@ def _build_arguments(*arguments: str, state_directory: Path) -> list[str]:
     return [sys.executable, "-P", "-m", "roundledger", *arguments, option]
 
 
+def exit_with_service() -> None:
+    """If a service has started this process, end it when that service is killed."""
+    if service_pid := os.environ.get(_SERVICE_PID_VARIABLE):
+        exit_with_parent(int(service_pid))
+
+
+def _build_environment(state_directory: Path, command: str) -> dict[str, str]:
+    environment = load_options(state_directory, command)[1].gpu_variables | dict(os.environ)
+    environment.pop("ROUNDLEDGER_INVITE", None)  # It would replace the saved options.
+    return environment | {_SERVICE_PID_VARIABLE: str(os.getpid())}
+
+
 async def run_service(
     state_directory: Path, command: str, print_line: Callable[[str], None]
 ) -> None:
     """Return once the run is complete, or every key is banned."""
     loop, retry_seconds = asyncio.get_running_loop(), MIN_RETRY_SECONDS
-    arguments = _build_arguments(command, "--json", state_directory=state_directory)
     while True:
         if not await _is_active(state_directory):
             print_line("Paused, or outside the hours of work.")
             await _wait_for_schedule(state_directory, is_active=True)
         start_time = loop.time()
-        if await _run_command(arguments, state_directory, print_line):
+        if await _run_command(command, state_directory, print_line):
             return
         if loop.time() - start_time > MAX_RETRY_SECONDS:
             retry_seconds = MIN_RETRY_SECONDS
@@ -58,6 +77,8 @@ async def run_service(
 
 
 async def _is_active(state_directory: Path) -> bool:
+    if sys.platform != "win32":
+        time.tzset()  # Otherwise the C library keeps the time zone of the process's start.
     return (await asyncio.to_thread(read_schedule, state_directory)).is_active(datetime.now())
 
 
@@ -67,11 +88,11 @@ async def _wait_for_schedule(state_directory: Path, *, is_active: bool) -> None:
 
 
 async def _run_command(
-    arguments: list[str], state_directory: Path, print_line: Callable[[str], None]
+    command: str, state_directory: Path, print_line: Callable[[str], None]
 ) -> bool:
     """Stop the command when the schedule ends. Return whether it has nothing more to do."""
-    # An invite in the environment would replace the saved options.
-    environment = {key: value for key, value in os.environ.items() if key != "ROUNDLEDGER_INVITE"}
+    arguments = _build_arguments(command, "--json", state_directory=state_directory)
+    environment = await asyncio.to_thread(_build_environment, state_directory, command)
     process = await asyncio.create_subprocess_exec(*arguments, stdout=PIPE, env=environment)
 
     async def read_output() -> bool:
@@ -98,14 +119,14 @@ async def _run_command(
 
 def _quote_value(value: str) -> str:
     """See systemd.syntax(7). A percent sign would start a specifier."""
-    escaped = value.replace("\\", "\\\\").replace('"', '\\"').replace("\n", "\\n")
+    escaped = value.replace("\\", "\\\\").replace('"', '\\"')
+    escaped = _UNPRINTABLE_PATTERN.sub(lambda match: f"\\x{ord(match[0]) & 0xFF:02x}", escaped)
     return '"' + escaped.replace("%", "%%") + '"'
 
 
 def get_unit_path(state_directory: Path) -> Path:
-    digest = hash_bytes("file", os.fsencode(state_directory))
     configuration_home = os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config"
-    return Path(configuration_home, "systemd", "user", f"roundledger-{digest.hex()[:8]}.service")
+    return Path(configuration_home, "systemd", "user", format_service_name(state_directory))
 
 
 def _run_systemctl(*arguments: str) -> None:
@@ -122,17 +143,24 @@ def _run_systemctl(*arguments: str) -> None:
 def install_service(state_directory: Path) -> Path:
     """Start the service now and at each login. `state_directory` must be absolute."""
     _run_systemctl("daemon-reload")  # Without a service manager, it fails before any file exists.
-    arguments = _build_arguments("service", "run", state_directory=state_directory)
-    variables = [
-        f"{name}={os.environ[name]}" for name in _INHERITED_VARIABLES if name in os.environ
-    ]
+    if _UNPRINTABLE_PATTERN.search(working_directory := str(Path.cwd())):
+        raise ConfigurationError(
+            f"a unit cannot name the working directory {working_directory!r}; change to another"
+        )
+    # systemd refuses quotes and backslashes in an executable's path, so the interpreter is an
+    # argument. `env` alone would take a path with an equals sign for a variable.
+    arguments = ["/usr/bin/env", "nice", "-n", "10"]
+    arguments += _build_arguments("service", "run", state_directory=state_directory)
+    names = filter(_INHERITED_VARIABLES.fullmatch, sorted(os.environ))
+    variables = [f"{name}={os.environ[name]}" for name in names]
     lines = [
         *("[Unit]", "Description=roundledger volunteer", "", "[Service]"),
         "ExecStart=" + " ".join(map(_quote_value, arguments)).replace("$", "$$"),
         # A further invite's key may be in the state directory below the working directory.
-        "WorkingDirectory=-" + str(Path.cwd()).replace("%", "%%"),
+        # The final slash protects a trailing space or backslash.
+        f"WorkingDirectory=-{working_directory.replace('%', '%%')}/",
         *(f"Environment={_quote_value(variable)}" for variable in variables),
-        *("Nice=10", "KillMode=mixed", "Restart=on-failure", f"RestartSec={MIN_RETRY_SECONDS}"),
+        *("KillMode=mixed", "Restart=on-failure", f"RestartSec={MIN_RETRY_SECONDS}"),
         *("", "[Install]", "WantedBy=default.target", ""),
     ]
     path = get_unit_path(state_directory)

@@ -1,5 +1,6 @@
 """When a volunteer's service works: its hours of the day, and its pause."""
 
+import os
 import re
 from datetime import datetime
 from pathlib import Path
@@ -40,6 +41,10 @@ def parse_hours(text: str) -> tuple[tuple[int, int], ...]:
         if periods[-1][0] == periods[-1][1]:
             raise ConfigurationError(f"--hours {part.strip()!r} is empty; the whole day is 0-24")
     return tuple(periods)
+
+
+def has_schedule(state_directory: Path) -> bool:
+    return os.access(state_directory / _FILE_NAME, os.F_OK)
 
 
 def read_schedule(state_directory: Path) -> Schedule:
