@@ -9,6 +9,7 @@ from roundledger.client.execution import memory_budget, runner
 from roundledger.client.execution.compute import ComputeEngine
 from roundledger.client.execution.memory_budget import PROCESS_BYTES, MemoryBudget, plan_memory
 from roundledger.client.execution.runner import ProgramRunner
+from roundledger.client.execution.spare_memory import SpareMemory
 from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.execution import Progress
@@ -30,11 +31,12 @@ def plan_for_limit(monkeypatch, limit_gib, cache_bytes=None):
 @pytest.mark.parametrize(
     ("limit_gib", "expected"),
     [
-        (8, MemoryBudget(1, 0, False, 0)),
-        (9.5, MemoryBudget(1, 0, False, GIB // 2)),
-        (11, MemoryBudget(1, 1, False, 0)),
-        (17, MemoryBudget(2, 1, True, 0)),
-        (30, MemoryBudget(3, 3, True, GIB)),
+        (8, MemoryBudget(1, 0, 0)),
+        (9.5, MemoryBudget(1, GIB, GIB // 2)),
+        (11, MemoryBudget(1, 3 * GIB, 0)),
+        (17, MemoryBudget(1, 9 * GIB, 0)),
+        (23, MemoryBudget(2, 9 * GIB, 0)),
+        (33, MemoryBudget(3, 12 * GIB, GIB)),
     ],
 )
 def test_the_budget_grows_with_the_limit(monkeypatch, limit_gib, expected):
@@ -50,9 +52,7 @@ def test_a_small_machine_is_told_the_need(monkeypatch):
 
 def test_a_dispute_that_does_not_fit_is_left_to_the_referee():
     with pytest.raises(WithdrawalError, match="memory"):
-        ProgramRunner(None, None).limit_memory(
-            MemoryBudget(allows_disputes=False)
-        ).get_dispute_program(None)
+        ProgramRunner(None, None).limit_memory(SpareMemory(8, 3, 9)).get_dispute_program(None)
 
 
 @pytest.mark.parametrize(("suspended_count", "expected_start_count"), [(0, 2), (1, 1)])
@@ -74,9 +74,7 @@ def test_a_displaced_audit_keeps_its_state_only_within_the_budget(
 
     async def run_scenario():
         engine = ComputeEngine(thread_count=0, duty_cycle=0.99)
-        executor = ProgramRunner(None, engine).limit_memory(
-            MemoryBudget(suspended_count=suspended_count)
-        )
+        executor = ProgramRunner(None, engine).limit_memory(SpareMemory(suspended_count, 1))
         audit = asyncio.create_task(
             executor.reexecute_header(Mock(slot="audit"), None, Mock(training=()))
         )
@@ -101,7 +99,7 @@ def test_an_audit_without_memory_for_a_suspension_finishes_between_slots(monkeyp
         """A contribution takes 6 s of each round of 10 s, so no audit fits between two."""
         engine, slots = ComputeEngine(thread_count=0), []
         engine.pace = lambda job: 6
-        executor = ProgramRunner(None, engine).limit_memory(MemoryBudget(suspended_count=0))
+        executor = ProgramRunner(None, engine).limit_memory(SpareMemory(0, 1))
         audit = asyncio.create_task(
             executor.reexecute_header(Mock(slot="audit"), None, Mock(training=()))
         )
@@ -115,3 +113,28 @@ def test_an_audit_without_memory_for_a_suspension_finishes_between_slots(monkeyp
 
     monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
     assert SimulatedLoop().run(count_rounds()) <= 3
+
+
+def test_a_dispute_waits_for_the_memory_of_suspensions_and_other_disputes():
+    async def check_order():
+        memory, events = SpareMemory(total_bytes=10, suspended_bytes=3, dispute_bytes=9), []
+
+        async def hold_dispute(name):
+            async with memory.reserve_dispute():
+                events.append(name)
+                await asyncio.sleep(10)
+
+        assert memory.try_acquire_suspension()
+        tasks = [asyncio.create_task(hold_dispute(name)) for name in "abc"]
+        await asyncio.sleep(1)
+        assert not events
+        assert not memory.try_acquire_suspension()
+        memory.release_suspension()
+        await asyncio.sleep(1)
+        assert events == ["a"]
+        tasks[1].cancel()
+        await asyncio.wait(tasks)
+        assert events == ["a", "c"]
+        assert [memory.try_acquire_suspension() for _ in range(4)] == [True, True, True, False]
+
+    SimulatedLoop().run(check_order())

@@ -13,6 +13,8 @@ PHYSICAL_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
         ({}, PHYSICAL_BYTES),
         ({"list": "0::/", "memory.max": "max"}, PHYSICAL_BYTES),
         ({"list": "0::/", "memory.max": 4096}, 4096),
+        ({"list": "0::/", "memory.max": "max", "memory.high": 4096}, 4096),
+        ({"list": "0::/a", "memory.max": 4096, "a/memory.high": 8192}, 4096),
         ({"list": "0::/a/b", "a/memory.max": 4096, "a/b/memory.max": 8192}, 4096),
         ({"list": "5:cpu:/\n4:memory:/docker/a", "memory/memory.limit_in_bytes": 4096}, 4096),
         ({"list": "4:memory:/a", "memory/a/memory.limit_in_bytes": 2**63 - 4096}, PHYSICAL_BYTES),

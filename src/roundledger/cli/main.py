@@ -98,10 +98,11 @@ def _check_repeated_options(command: Any, arguments: list[str]) -> None:
 def _run_command(name: str, arguments: list[str]) -> None:
     import typer
 
-    from roundledger.network.runtime import limit_blas_threads, skip_exit_collection
+    from roundledger.network import runtime
 
-    limit_blas_threads()
-    skip_exit_collection()
+    runtime.limit_blas_threads()
+    runtime.limit_malloc_arenas()
+    runtime.skip_exit_collection()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     module_name, attribute = COMMANDS[name][0].split(":")

@@ -39,7 +39,7 @@ from roundledger.client.local.state_directory import (
     list_invitations,
 )
 from roundledger.client.successors.succession import SuccessorReplacedError, follow_successor
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.applications import MachineSummary
@@ -52,6 +52,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.profiles import Profile, normalize_name
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.server.garbage_collection import collect_garbage_periodically
 
 _AUDIT_CAPACITY_PER_THREAD = 8
 _EXIT_TIMEOUT_SECONDS = 2
@@ -165,11 +166,14 @@ class ParticipantRunner:
                 number, settings, views[number], machine
             )
 
+        async def run_participants() -> None:
+            async with TaskScope() as scope:
+                scope.create_task(collect_garbage_periodically())
+                await run_concurrently(map(run_participant, range(count)))
+
         with _open_runner(as_json) as runner:
             with views[0]:
-                run_until_stopped(
-                    runner, lambda: run_concurrently(map(run_participant, range(count)))
-                )
+                run_until_stopped(runner, run_participants)
             for view, departure in zip(views, departures, strict=True):
                 _print_summary(
                     view.build_report(departure), view.format_summary(departure), as_json

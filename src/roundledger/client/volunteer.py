@@ -57,7 +57,7 @@ from roundledger.client.successors.succession import (
 from roundledger.client.successors.verdict_reports import VerdictReports
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import limit_loaded_thread_pools
+from roundledger.network.runtime import limit_loaded_thread_pools, limit_malloc_arenas
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
@@ -131,6 +131,7 @@ async def join_run(
     state_directory = Path(state_directory)
     machine = machine or Machine(limits or ResourceLimits(), device)
     limit_loaded_thread_pools()  # `ComputeEngine` counts each computation as one thread.
+    limit_malloc_arenas()
     with ExitStack() as lock:
         lock.enter_context(machine.lock_directory(state_directory))
         await asyncio.to_thread(synchronize_generations, state_directory, invitation.owner_key)
@@ -174,7 +175,9 @@ async def join_run(
                     raise
         for warning in () if participant_number else plan.warnings:
             on_event(RequestFailed(warning))
+        lock.enter_context(plan.use_cache())
         resources = RunResources(run, node_urls, plan.cache)
+        resources.spare_memory = plan.spare_memory
         resources.program, limits = programs[0], machine.participant_limits
         settings = settings or ParticipantSettings()
         if len(programs) > settings.max_parallel_audits:
@@ -193,7 +196,7 @@ async def join_run(
         trace_files = TraceFiles(state_directory)
         resources.store_value = trace_files.store_value
         runner = _create_runner(machine, plan, programs, guard)
-        runner.limit_memory(plan.budget, trace_files)
+        runner.limit_memory(plan.spare_memory, trace_files)
         transport = HttpTransport(
             {},
             invitation.trust,

@@ -6,7 +6,7 @@ import asyncio
 import importlib
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Awaitable, Mapping
 from datetime import UTC
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
@@ -147,7 +147,7 @@ class HttpTransport:
         try:
             # Drained bytes would bypass a download limit.
             if self.download_limit is None:
-                return await self._drain_if_cancelled(exchange, asyncio.create_task(reply))
+                return await self._drain_if_cancelled(exchange, reply)
             return await reply
         except asyncio.CancelledError:
             # At a silent address, every call may be cancelled before its timeout.
@@ -197,22 +197,35 @@ class HttpTransport:
             self.node_urls[node_name] = self._alternative_urls[node_name]
             self._alternative_urls[node_name] = failed_url
 
-    async def _drain_if_cancelled(self, exchange: Exchange, task: asyncio.Task[ReplyT]) -> ReplyT:
+    async def _drain_if_cancelled(self, exchange: Exchange, reply: Awaitable[ReplyT]) -> ReplyT:
+        # The traceback of an error refers to the task, through the exchange's timeout. If the task
+        # kept that error, the transferred bytes would stay until a full garbage collection.
+        errors: list[BaseException] = []
+
+        async def receive_reply() -> ReplyT | None:
+            try:
+                return await reply
+            except (Exception, asyncio.CancelledError) as error:
+                errors.append(error)
+                return None
+
+        task = asyncio.create_task(receive_reply())
         try:
             await asyncio.wait([task])
-            return task.result()
         except asyncio.CancelledError:
             timer = task.get_loop().call_later(exchange.start_draining(), task.cancel)
 
             def finish_draining(_: object) -> None:
                 timer.cancel()
                 self._drain_tasks.remove(task)
-                if not task.cancelled():
-                    task.exception()  # Marks it as retrieved.
+                errors.clear()
 
             self._drain_tasks.add(task)
             task.add_done_callback(finish_draining)
             raise
+        if errors:
+            raise errors.pop()
+        return cast(ReplyT, task.result())
 
     async def _run_exchange(
         self,

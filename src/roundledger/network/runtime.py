@@ -47,7 +47,7 @@ def limit_loaded_thread_pools() -> None:
 def limit_malloc_arenas() -> None:
     """Call before threads start. Otherwise glibc gives each a heap that keeps its own peak size.
 
-    A server's memory would then grow with its thread pool. See journal/endurance.md.
+    A process's memory would then grow with its thread pool. See journal/endurance.md.
     """
     if platform.libc_ver()[0] == "glibc":
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
@@ -64,7 +64,11 @@ def read_memory_limit_bytes() -> int:
     """Return the physical memory, or the lower limit of a container or a systemd unit."""
     import psutil
 
-    limits = _read_cgroup_values(["memory.max"], ["memory.limit_in_bytes"])
+    limits = [
+        *_read_cgroup_values(["memory.max"], ["memory.limit_in_bytes"]),
+        # Above it, the kernel throttles the process.
+        *_read_cgroup_values(["memory.high"], ["memory.limit_in_bytes"]),
+    ]
     return min([psutil.virtual_memory().total, *(values[0] for values in limits)])
 
 

@@ -90,6 +90,14 @@ class WeightsCache:
         """Drop every version of a stripe, because one of them was damaged in memory."""
         self._stripes[stripe_index].discard_all_versions()
 
+    def discard_all_stripes(self) -> None:
+        """Free the weights, deltas and downloads. No load may be in progress."""
+        for stripe in self._stripes:
+            stripe.discard_all_versions()
+            stripe.partial_snapshot = None
+            for deltas in stripe.fetched_deltas, stripe.started_deltas, stripe.recent_deltas:
+                deltas.clear()
+
     def get_partial_snapshot(self, stripe_index: int) -> tuple[Version, Download] | None:
         return self._stripes[stripe_index].partial_snapshot
 

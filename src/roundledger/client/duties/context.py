@@ -17,6 +17,7 @@ from roundledger.client.duties.exclusions import KnownExclusions
 from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.execution.compute import ComputeEngine
 from roundledger.client.execution.runner import SlotRunner
+from roundledger.client.execution.spare_memory import SpareMemory
 from roundledger.client.successors.certificate_store import CertificateStore
 from roundledger.client.successors.verdict_reports import VerdictReports
 from roundledger.protocol.amendments import list_added_specs
@@ -96,6 +97,7 @@ class RunResources:
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
         self.store_value: StoreValue = keep_value  # For the values of a trace.
+        self.spare_memory = SpareMemory()
         self.exclusions = KnownExclusions(run.manifest.format_version)
         # Unless a caller sets this, its participants fetch no certificates.
         self.certificate_store: CertificateStore | None = None
@@ -200,9 +202,9 @@ class ParticipantContext:
             try:
                 with self.resources.discard_corrupt_inputs():
                     return await attempt()
-            except (RequestError, VerificationError, ExecutionFailedError) as error:
-                self.emit_event(RequestFailed(str(error)))
-                if isinstance(error, ExecutionFailedError):
+            except (RequestError, VerificationError, ExecutionFailedError, MemoryError) as error:
+                self.emit_event(RequestFailed(str(error) or type(error).__name__))
+                if isinstance(error, ExecutionFailedError | MemoryError):
                     backoff_ms = self.resources.round_ms * FAILURE_BACKOFF_ROUND_FRACTION
             await asyncio.sleep(backoff_ms * self.session.random.uniform(0.5, 1.5) / 1000)
             backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)

@@ -9,6 +9,7 @@ from typing import TypeVar
 from roundledger.client.duties.context import ParticipantContext
 from roundledger.client.events import DisputeLeft
 from roundledger.client.execution.compute import ComputeJob, Purpose
+from roundledger.client.execution.runner import run_within_memory
 from roundledger.concurrency import run_concurrently
 from roundledger.dispute.party import Party, WithdrawalError
 from roundledger.protocol.api.disputes import (
@@ -58,18 +59,22 @@ class DisputeResponder:
         try:
             await context.retry_computation(partial(self._compute, Party.recompute_slot))
             self.recomputed_event.set()
-            await run_concurrently(map(self._poll_referee, context.resources.referee_names))
+            async with context.resources.spare_memory.reserve_dispute():  # For the trace.
+                await run_concurrently(map(self._poll_referee, context.resources.referee_names))
         except WithdrawalError as error:
             context.emit_event(DisputeLeft(self._header, str(error)))
             self.recomputed_event.set()
+        finally:
+            self._party = None  # It holds the trace and the weights.
 
     async def _compute(self, start_computation: Callable[[Party], Computation[T]]) -> T:
         context, job = self._context, ComputeJob(Purpose.DISPUTE, self._header.slot)
         async with self._party_lock:
             self._party = self._party or await self._create_party()
+            start, memory = partial(start_computation, self._party), context.resources.spare_memory
             try:
                 with context.resources.discard_corrupt_inputs():
-                    return await context.engine.run_computation(job, start_computation(self._party))
+                    return await run_within_memory(context.engine, job, start, memory)
             except CorruptInputError:
                 self._party = None
                 raise

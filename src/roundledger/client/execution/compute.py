@@ -8,6 +8,7 @@ import asyncio
 import itertools
 import math
 import time
+import traceback
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -78,6 +79,21 @@ class _Task:
             is_last_step = math.isclose(self.completed_share, 1)
             if not is_last_step and (self.is_interrupted or (stops_after_step and share)):
                 return None
+
+    def discard_state(self) -> None:
+        """The traceback of an error or a cancellation can refer to this task for a long time."""
+        self.release_device = None
+        self.computation.close()
+
+
+def _clear_frames(error: BaseException) -> None:
+    """Free the values of a failed step now, because the next attempt needs their memory."""
+    pending, visited_ids = [error], set()
+    while pending:
+        if id(error := pending.pop()) not in visited_ids:
+            visited_ids.add(id(error))
+            traceback.clear_frames(error.__traceback__)
+            pending += filter(None, (error.__cause__, error.__context__))
 
 
 class ComputeEngine:
@@ -170,7 +186,9 @@ class ComputeEngine:
         """Start the most urgent jobs, and interrupt those that they displace."""
         if not (self._waiting_tasks or self._running_tasks):
             return
-        self._waiting_tasks = [task for task in self._waiting_tasks if not task.result.done()]
+        for task in [task for task in self._waiting_tasks if task.result.done()]:
+            self._waiting_tasks.remove(task)
+            task.discard_state()
         selected_tasks = self._select_tasks()
         for task in self._running_tasks:
             task.is_interrupted = task not in selected_tasks
@@ -210,8 +228,11 @@ class ComputeEngine:
                     await self._run_on_thread(task.release_device)
                 self._waiting_tasks.append(task)
         except Exception as error:
+            _clear_frames(error)
             if not task.result.done():
                 task.result.set_exception(error)
+        if task.result.done():
+            task.discard_state()
         del self._running_tasks[task]
         self.reschedule_jobs()
 

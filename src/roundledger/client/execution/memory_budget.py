@@ -20,9 +20,8 @@ CACHE_DIVISOR = 3
 
 class MemoryBudget(NamedTuple):
     execution_count: int = sys.maxsize
-    # Beyond these, a displaced execution loses its progress.
-    suspended_count: int = sys.maxsize
-    allows_disputes: bool = True
+    # For suspended executions and disputes together. See `SpareMemory`.
+    spare_bytes: int = sys.maxsize
     cache_bytes: int = MAX_DEFAULT_CACHE_BYTES
 
 
@@ -49,10 +48,10 @@ def plan_memory(
             f"{devices!r}, but this machine or its container has {format_gib(limit_bytes)}"
             f"{advice}"
         )
-    allows_disputes = needs.dispute_bytes <= spare_bytes
-    # One suspended audit comes before a second thread, because every host needs it.
-    suspended_count = int(needs.suspended_bytes <= spare_bytes)
-    spare_bytes -= suspended_count * needs.suspended_bytes
+    # A suspended audit or a dispute comes before a second thread, because every host needs those.
+    sizes = 0, needs.suspended_bytes, needs.dispute_bytes
+    reserved_bytes = max(size for size in sizes if size <= spare_bytes)
+    spare_bytes -= reserved_bytes
     extra_count = min(
         thread_count - 1,
         *(item.max_execution_count - 1 for item in all_needs),
@@ -62,5 +61,4 @@ def plan_memory(
     if cache_bytes is None:
         cache_bytes = min(MAX_DEFAULT_CACHE_BYTES, spare_bytes // CACHE_DIVISOR)
         spare_bytes -= cache_bytes
-    suspended_count += spare_bytes // max(1, needs.suspended_bytes)
-    return MemoryBudget(1 + extra_count, suspended_count, allows_disputes, cache_bytes)
+    return MemoryBudget(1 + extra_count, reserved_bytes + spare_bytes, cache_bytes)

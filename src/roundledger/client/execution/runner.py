@@ -3,11 +3,10 @@
 import math
 from collections.abc import Callable
 from functools import partial
-from threading import Semaphore
-from typing import NamedTuple, Protocol, Self
+from typing import NamedTuple, Protocol, Self, TypeVar
 
 from roundledger.client.execution.compute import ComputeEngine, ComputeJob, Purpose
-from roundledger.client.execution.memory_budget import MemoryBudget
+from roundledger.client.execution.spare_memory import SpareMemory
 from roundledger.client.execution.trace_files import TraceFiles
 from roundledger.dispute.party import WithdrawalError
 from roundledger.protocol.amendments import get_work_factor
@@ -16,6 +15,8 @@ from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Computation, Execution, Progress, iterate_contribution
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
+
+T = TypeVar("T")
 
 
 class SlotRunner(Protocol):
@@ -34,45 +35,60 @@ class SlotRunner(Protocol):
 
 
 class _RestartableExecution:
-    """It starts again if it is displaced while no permit for a suspended execution is free.
+    """It starts again if it is displaced while `memory` has no room for a suspended execution.
 
     The second attempt keeps the device, or a slow host's audits would start again in every round.
     """
 
-    def __init__(self, start: Callable[[], Computation[Execution]], permits: Semaphore) -> None:
-        self._start = start
-        self._permits = permits
+    def __init__(self, memory: SpareMemory, is_contribution: bool) -> None:
+        self._memory = memory
+        self._is_contribution = is_contribution
         self._has_permit = False
-        self._computation: Computation[Execution] | None = None
+        self._computation: Computation[object] | None = None
         self._release_device: Callable[[], None] | None = None
         self._completed_share = 0.0
         self.is_displaceable = True
 
-    def run_steps(self) -> Computation[Execution]:
-        while True:
-            if self._computation is None:
-                self._computation, self._completed_share = self._start(), 0
-            try:
-                share, self._release_device = next(self._computation)
-            except StopIteration as stop:
-                result: Execution = stop.value
-                return result
-            self._completed_share += share
-            try:
+    def run_steps(self, start: Callable[[], Computation[T]]) -> Computation[T]:
+        try:
+            while True:
+                if self._computation is None:
+                    self._computation, self._completed_share = start(), 0
+                try:
+                    share, self._release_device = next(self._computation)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                self._completed_share += share
                 yield Progress(share, self._suspend_execution)
-            finally:
-                if self._has_permit:
-                    self._has_permit = False
-                    self._permits.release()
+                self._release_permit()
+        finally:
+            self._computation = self._release_device = None  # Both refer to the step's values.
+            self._release_permit()
+
+    def _release_permit(self) -> None:
+        if self._has_permit:
+            self._has_permit = False
+            self._memory.release_suspension()
 
     def _suspend_execution(self) -> None:
-        self._has_permit = self._has_permit or self._permits.acquire(blocking=False)
+        self._has_permit = self._has_permit or self._memory.try_acquire_suspension()
         # After the last step, only the encoded update is left.
-        if self._release_device and (self._has_permit or math.isclose(self._completed_share, 1)):
+        is_encoded = self._is_contribution and math.isclose(self._completed_share, 1)
+        if self._release_device and (self._has_permit or is_encoded):
             self._release_device()
         else:
             self._computation = self._release_device = None
             self.is_displaceable = False
+
+
+async def run_within_memory(
+    engine: ComputeEngine, job: ComputeJob, start: Callable[[], Computation[T]], memory: SpareMemory
+) -> T:
+    """Return the result of the computation that `start` creates. It may call `start` twice."""
+    execution = _RestartableExecution(memory, job.purpose is not Purpose.DISPUTE)
+    steps = execution.run_steps(start)
+    return await engine.run_computation(job, steps, lambda: execution.is_displaceable)
 
 
 class _Device(NamedTuple):
@@ -90,13 +106,12 @@ class ProgramRunner:
         self.engine = engine
         self._extra_devices: list[_Device] = []
         self._jobs: list[ComputeJob] = []
-        self.limit_memory(MemoryBudget())
+        self.limit_memory(SpareMemory())
 
-    def limit_memory(self, budget: MemoryBudget, trace_files: TraceFiles | None = None) -> Self:
+    def limit_memory(self, memory: SpareMemory, trace_files: TraceFiles | None = None) -> Self:
         """Call it before the first execution."""
         self._trace_files = trace_files
-        self._budget = budget
-        self._suspension_permits = Semaphore(budget.suspended_count)
+        self._memory = memory
         return self
 
     def add_device(self, program: Program, engine: ComputeEngine) -> None:
@@ -112,7 +127,7 @@ class ProgramRunner:
         return await self.execute_job(ComputeJob(Purpose.AUDIT, header.slot), weights, dataset)
 
     def get_dispute_program(self, header: Header) -> Program:
-        if not self._budget.allows_disputes:
+        if not self._memory.allows_disputes:
             raise WithdrawalError("its trace does not fit this machine's memory")
         if self._trace_files:
             self._trace_files.check_space(self.program)
@@ -127,11 +142,8 @@ class ProgramRunner:
             key=lambda device: sum(item.purpose <= job.purpose for item in device.jobs),
         )
         start = partial(iterate_contribution, program, job.slot, weights, dataset)
-        execution = _RestartableExecution(start, self._suspension_permits)
         jobs.append(job)
         try:
-            return await engine.run_computation(
-                job, execution.run_steps(), lambda: execution.is_displaceable
-            )
+            return await run_within_memory(engine, job, start, self._memory)
         finally:
             jobs.remove(job)

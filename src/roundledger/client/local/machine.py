@@ -12,6 +12,7 @@ from typing import Self
 from roundledger.client.calls.connection import UPGRADE_ADVICE
 from roundledger.client.download.weights_cache import WeightsCache
 from roundledger.client.execution.memory_budget import MemoryBudget, plan_memory
+from roundledger.client.execution.spare_memory import SpareMemory
 from roundledger.client.local.state_directory import lock_state_directory
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import Digest
@@ -19,6 +20,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import Recipe
 from roundledger.storage.installed_programs import import_release
+from roundledger.training.memory import free_spare_blocks
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
 
@@ -59,11 +61,25 @@ class MachinePlan:
     programs: list[Program]
     # Why other devices are not used.
     warnings: list[str]
-    # Of each participant.
+    # Its `execution_count` is that of each participant.
     budget: MemoryBudget
     cache: WeightsCache
+    spare_memory: SpareMemory
     # Whether a participant has filled `cache` from the disk, and keeps saving it.
     has_weights_files: bool = False
+    user_count: int = 0
+
+    @contextmanager
+    def use_cache(self) -> Iterator[None]:
+        """The last user frees it, because a participant that has left stays in reference cycles."""
+        self.user_count += 1
+        try:
+            yield
+        finally:
+            self.user_count -= 1
+            if not self.user_count:
+                self.cache.discard_all_stripes()
+                free_spare_blocks()
 
 
 def load_device_programs(recipe: Recipe, devices: str, core_count: int = 1) -> list[Program]:
@@ -157,8 +173,9 @@ class Machine:
                 if len(programs) == self.participant_count:
                     raise
                 warnings.append(f"{programs.pop().device} is not used: with it, {error}")
-        budget = budget._replace(suspended_count=budget.suspended_count // self.participant_count)
-        return MachinePlan(programs, warnings, budget, WeightsCache(recipe, budget.cache_bytes))
+        needs, cache = programs[0].fit_memory(), WeightsCache(recipe, budget.cache_bytes)
+        spare_memory = SpareMemory(budget.spare_bytes, needs.suspended_bytes, needs.dispute_bytes)
+        return MachinePlan(programs, warnings, budget, cache, spare_memory)
 
     def _load_fitting_programs(self, recipe: Recipe) -> tuple[list[Program], list[str]]:
         programs = load_device_programs(recipe, self._devices, self.participant_limits.thread_count)
