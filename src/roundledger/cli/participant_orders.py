@@ -39,9 +39,11 @@ def revoke_participants(
     The id of an unredeemed invite withdraws that invite, and that of an application refuses it.
     A sign-up link is revoked with all its keys.
     """
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.succession.inherited_names import resolve_revocation
     from roundledger.protocol.orders import Revoke, RevokeInvites
 
-    selection = select_invites(directory, participants)
+    selection = resolve_revocation(Owner(directory), select_invites(directory, participants))
     indexes = selection.participant_indexes
     is_assigned = selection.invite_ids or max(indexes) >= selection.min_assigned_index
     action = RevokeInvites(selection) if is_assigned else Revoke(indexes)
@@ -55,9 +57,11 @@ def reinstate_participants(
     as_json: JsonOption = False,
 ) -> None:
     """Undo a revocation. For a conviction, see `pardon`."""
+    from roundledger.owner.ordering.signing import Owner
+    from roundledger.owner.succession.inherited_names import resolve_reinstatement
     from roundledger.protocol.orders import Reinstate, ReinstateInvites
 
-    selection = select_invites(directory, participants)
+    selection = resolve_reinstatement(Owner(directory), select_invites(directory, participants))
     indexes = selection.participant_indexes
     action = ReinstateInvites(selection) if selection.invite_ids else Reinstate(indexes)
     issue_order(directory, action, output, as_json)

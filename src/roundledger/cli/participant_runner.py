@@ -38,7 +38,11 @@ from roundledger.client.local.state_directory import (
     get_key_path,
     list_invitations,
 )
-from roundledger.client.successors.succession import SuccessorReplacedError, follow_successor
+from roundledger.client.successors.succession import (
+    KeyRefusedError,
+    SuccessorReplacedError,
+    follow_successor,
+)
 from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
@@ -98,6 +102,7 @@ class ParticipantRunner:
         self._run_ids: set[Digest] = set()
         self._machine_summary: MachineSummary | None = None
         self._examination_lock = asyncio.Lock()
+        self._options_lock = asyncio.Lock()
         self._volunteers = [
             self._create_volunteer(
                 token, state_directory if options.holds_all_keys or not index else None
@@ -162,9 +167,14 @@ class ParticipantRunner:
         departures: list[Departure | None] = [None] * count
 
         async def run_participant(number: int) -> None:
-            departures[number] = await self._run_participant(
-                number, settings, views[number], machine
-            )
+            view = views[number]
+            try:
+                departures[number] = await self._run_participant(number, settings, view, machine)
+            except KeyRefusedError as error:
+                if count == 1:
+                    raise
+                view.show_refusal(str(error))
+                departures[number] = Departure.REFUSED
 
         async def run_participants() -> None:
             async with TaskScope() as scope:
@@ -178,7 +188,7 @@ class ParticipantRunner:
                 _print_summary(
                     view.build_report(departure), view.format_summary(departure), as_json
                 )
-            if Departure.CONVICTED in departures:
+            if {Departure.CONVICTED, Departure.REFUSED}.intersection(departures):
                 raise typer.Exit(1)
 
     def audit_contribution(
@@ -268,8 +278,7 @@ class ParticipantRunner:
                     name=self._options.name,
                     team=self._options.team,
                 ) as participant:
-                    if number == 0:
-                        await self._save_options(show_failure)
+                    await self._save_options(show_failure)
                     key_path = get_key_path(
                         directory, find_latest_invitation(directory, invitation, participant.run_id)
                     )
@@ -316,9 +325,10 @@ class ParticipantRunner:
             raise InvalidRequestError(f"the application is refused: {error}") from error
 
     async def _save_options(self, on_error: Callable[[Exception], None]) -> None:
-        """Call it once the run has the key, so that a failed start replaces no working options."""
+        """Call it once the run has a key, so that a failed start replaces no working options."""
         try:
-            await asyncio.to_thread(save_options, self._directory, self._command, self._options)
+            async with self._options_lock:
+                await asyncio.to_thread(save_options, self._directory, self._command, self._options)
         except RoundledgerError as error:
             on_error(
                 RoundledgerError(f"{error}; the next start needs the invite and options again")

@@ -38,6 +38,7 @@ _DEPARTURE_LINES = {
     None: "Stopped; repeat the command to continue.",
     Departure.RUN_COMPLETE: "The run is complete.",
     Departure.CONVICTED: "This key is convicted of signing a false result and cannot take part.",
+    Departure.REFUSED: "The run does not admit this key.",
 }
 _PROBATION_LINES = {
     ProbationStatus.PENDING: "This key signed a false result, and its recent work is removed. "
@@ -110,6 +111,9 @@ class ParticipantView:
 
     def show_refused_claim(self) -> None:
         self._print_line("The successor has no invite for this key; ask the owner for one.", "red")
+
+    def show_refusal(self, message: str) -> None:
+        self._print_line(message, "red")
 
     def show_unused_auditor_role(self) -> None:
         self._print_line(

@@ -40,6 +40,7 @@ from roundledger.client.local.machine import Machine, MachinePlan
 from roundledger.client.local.machine import ResourceLimits as ResourceLimits
 from roundledger.client.local.state_directory import (
     create_key,
+    delete_weights,
     get_key_path,
     list_invitations,
     read_key,
@@ -48,6 +49,7 @@ from roundledger.client.local.state_directory import (
 )
 from roundledger.client.successors.certificate_store import CertificateStore
 from roundledger.client.successors.succession import (
+    KeyRefusedError,
     SuccessorReplacedError,
     SuccessorWatcher,
     fetch_handover,
@@ -88,6 +90,8 @@ class _Location(NamedTuple):
     invitation: Invitation
     saved_key: SigningKey | None
     watcher: SuccessorWatcher
+    # Those to the runs that this volunteer has left.
+    earlier_invitations: list[Invitation]
     run: Run
     node_urls: dict[str, str]
     reached_url: str
@@ -140,9 +144,7 @@ async def join_run(
             if location.missed_handover and not run_id:
                 if await _follow_handover(location, state_directory, on_event):
                     continue
-                raise InvalidRequestError(
-                    "the run's successor refuses the invite; ask for a new one"
-                )
+                raise KeyRefusedError("the run's successor refuses the invite; ask for a new one")
             run, node_urls, saved_key = location.run, location.node_urls, location.saved_key
             program_name = run.manifest.recipe.program.name
             is_plugin = not is_built_in(program_name)
@@ -233,7 +235,10 @@ async def join_run(
         files = None
         async with machine.start_lock:
             if not plan.has_weights_files:
-                disk = FileDisk(machine.weights_directory or state_directory)
+                # The key that owns this directory may not have followed, and so not cleared it.
+                directory = machine.weights_directory or state_directory
+                await asyncio.to_thread(delete_weights, directory, location.earlier_invitations)
+                disk = FileDisk(directory)
                 await (files := WeightsFiles(disk, resources)).restore_stripes()
                 plan.has_weights_files = True
                 lock.callback(setattr, plan, "has_weights_files", False)
@@ -314,7 +319,7 @@ async def _locate_run(
                 if not run_id:
                     await watcher.check_urls()
                 raise
-            return _Location(invitation, saved_key, watcher, *result)
+            return _Location(invitation, saved_key, watcher, candidates[:-1], *result)
         except SuccessorReplacedError:
             if run_id:  # That run is gone, and `run_id` admits no other.
                 raise
@@ -370,7 +375,8 @@ async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool)
         if is_new and not await participant.is_key_enrolled():
             await asyncio.to_thread(key_path.unlink)
         if "already" not in str(error):
-            raise InvalidRequestError(f"{error}. Ask the owner for a new invite") from error
+            error_type = KeyRefusedError if "revoked" in str(error) else InvalidRequestError
+            raise error_type(f"{error}. Ask the owner for a new invite") from error
         raise InvalidRequestError(
             f"{error}. An invite works only with the key that first used it: restore that key "
             f"as {key_path}, or name its directory with --state-directory. "

@@ -9,6 +9,7 @@ from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import check_pending_rechecks, check_unlisted_cases
 from roundledger.protocol import nodes, orders
+from roundledger.protocol.enrollment import format_invite_id
 from roundledger.protocol.groups import PlaceStripes
 from roundledger.protocol.manifest import AuditPolicy, Coverage
 from roundledger.protocol.profiles import SetProfileVisibility
@@ -100,11 +101,27 @@ def _check_version_1_policy(state: LedgerState, policy: AuditPolicy) -> None:
         )
 
 
+def _check_reinstated_ancestor_keys(state: LedgerState, action: orders.Action) -> None:
+    """Until an inherited key enrolls, its index and its invite id are revoked separately."""
+    subjects = _list_subjects(state, action)
+    for index, key in state.registry.ancestor_keys.items():
+        if index in state.participants or not subjects & {index, key.invite_id}:
+            continue
+        if index in state.revocations and index not in subjects:
+            raise RejectedCommandError(f"participant {index} stays revoked; name its index too")
+        if key.invite_id in state.revoked_invites and key.invite_id not in subjects:
+            raise RejectedCommandError(
+                f"participant {index} stays revoked; name {format_invite_id(key.invite_id)} too"
+            )
+
+
 def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> None:
     """Replicas check this before they log an order. The transition has only `check_order`."""
     action = signed_order.body.action
     _check_withdrawn_trust(state, action)
     check_order(state, signed_order)
+    if isinstance(action, _REINSTATEMENTS):
+        _check_reinstated_ancestor_keys(state, action)
     if isinstance(action, orders.AmendAuditPolicy):
         _check_version_1_policy(state, action.policy)
     if isinstance(action, orders.AmendSchedule):

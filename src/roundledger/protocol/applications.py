@@ -1,16 +1,23 @@
 """A key's request to be admitted through a sign-up link that needs the owner's approval."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Label, NamedRecord, Record, Unsigned
+from roundledger.protocol.encoding import Label, Message, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import (
     Enrollment,
     Invite,
+    InviteId,
     Redemption,
     SignUpLink,
     build_link_invite,
 )
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.node_set import verify_node_orders
+from roundledger.protocol.orders import Order
 from roundledger.protocol.profiles import Profile, verify_profile_text
 from roundledger.protocol.signatures import (
     NamedStatement,
@@ -20,6 +27,9 @@ from roundledger.protocol.signatures import (
     SigningKey,
     verify_signature,
 )
+
+# The orders of a receipt. Each costs a signature check.
+MAX_RECEIPT_ORDERS = 2
 
 
 class MachineSummary(NamedRecord, frozen=True, kw_only=True):
@@ -52,6 +62,37 @@ class Application(Record, frozen=True):
 
     form: Signed[ApplicationForm]
     redemption_signature: Signature
+
+
+class Receipt(NamedStatement, frozen=True, kw_only=True):
+    """A replica has queued this application. No ledger holds it."""
+
+    DOMAIN = "application-receipt"
+
+    invite_id: InviteId
+
+
+class SignedReceipt(Message, frozen=True):
+    replica_index: Unsigned
+    signature: Signature
+    # Those that have given the replica its key, unless the manifest names that.
+    key_orders: Annotated[tuple[Signed[Order], ...], Meta(max_length=MAX_RECEIPT_ORDERS)] = ()
+
+
+class ReceiptProof(Message, frozen=True):
+    # Of the run whose replica has signed.
+    manifest: SignedManifest
+    receipt: SignedReceipt
+
+
+def verify_receipt(proof: ReceiptProof, invite_id: bytes, owner_key: PublicKey) -> None:
+    """A key that was replaced since counts too, because a rotation empties every queue."""
+    run, receipt = verify_manifest(proof.manifest, owner_key), proof.receipt
+    replica_keys = verify_node_orders(run, receipt.key_orders).replica_keys
+    if receipt.replica_index not in replica_keys:
+        raise VerificationError(f"the receipt's replica_index={receipt.replica_index} is unknown")
+    signed = Signed(Receipt(invite_id=invite_id), receipt.signature)
+    verify_signature(run.run_id, signed, replica_keys[receipt.replica_index])
 
 
 def sign_application(run: Run, form: ApplicationForm, key: SigningKey) -> Application:

@@ -88,6 +88,8 @@ class Departure(StrEnum):
 
     RUN_COMPLETE = "run_complete"
     CONVICTED = "convicted"
+    # `Participant.run` never returns it: `join_run` raises `KeyRefusedError`.
+    REFUSED = "refused"
 
 
 def compute_min_hedge_ms(
@@ -280,6 +282,8 @@ class Participant:
             self._report_progress(duties)
             if duties.is_convicted and duties.probation is not ProbationStatus.PENDING:
                 await self._await_recomputations()
+                # A successor's probation is a ban here, so only the successor knows the standing.
+                self.handover = duties.handover
                 return Departure.CONVICTED
             if duties.is_run_complete and not (duties.disputes or duties.is_convicted):
                 self.handover = duties.handover

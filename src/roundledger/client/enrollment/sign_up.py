@@ -4,11 +4,19 @@ import asyncio
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
+from typing import cast
+
+from msgspec.structs import replace
 
 from roundledger.client.calls.connection import DEFAULT_RETRY_TIMEOUT_MS, Connection, connect_run
 from roundledger.client.enrollment.applicant_urls import ApplicantUrls
+from roundledger.client.enrollment.application_state import (
+    read_application_state,
+    write_application_state,
+)
 from roundledger.client.enrollment.applications import fetch_approved_invite, send_application
 from roundledger.client.enrollment.invitation import Invitation
 from roundledger.client.enrollment.link_tokens import LinkToken
@@ -22,20 +30,31 @@ from roundledger.client.local.state_directory import (
     read_seed,
     write_seed,
 )
+from roundledger.concurrency import retry_until_success
 from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.api.admission import GET_HANDOVER
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
-from roundledger.protocol.applications import ApplicationForm, MachineSummary, sign_application
+from roundledger.protocol.applications import (
+    ApplicationForm,
+    MachineSummary,
+    ReceiptProof,
+    sign_application,
+    verify_receipt,
+)
 from roundledger.protocol.enrollment import Invite
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.profiles import Profile
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.signatures import Signed, SigningKey, verify_signature
+from roundledger.protocol.versions import FormatVersionError
+from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 RETRY_DELAY_MS = 10_000
+HANDOVER_DELAY_MS = 1_000
+SAVE_RETRY_DELAY_MS = 1_000
 MAX_LABEL_CHARACTERS = 200
 _FILE_KIND = "approved-invite"
 
@@ -72,8 +91,16 @@ class Applicant:
         self._seed = read_seed(key_path)
         self._key = SigningKey(self._seed)
         self.invite = token.build_invite(self._key.public_key)
+        self._state_path = self.directory / f"{name}.application"
+        self._saved_state = state = read_application_state(self._state_path)
+        self._receipt = state.receipt
+        self._invitation = token.issue_invitation(self._key.public_key)
+        self._is_approval_unsaved = False
         # Those of the link's run and its successors. The first is tried next.
-        self._locations = deque([HandOver(token.replica_urls, token.system_roots)])
+        link_location = HandOver(token.replica_urls, token.system_roots)
+        self._locations = deque(dict.fromkeys([*state.locations, link_location]))
+        # Release 0.4.0 has saved only the URLs.
+        self._has_connected = bool(state.locations or any(self.directory.glob(f"{name}-*.urls")))
         self._get_urls = cache(
             partial(ApplicantUrls, path_prefix=self.directory / name, run_id=token.run_id)
         )
@@ -83,18 +110,35 @@ class Applicant:
         return self._locations[0]
 
     def add_url(self, url: str) -> None:
-        self._locations[0] = HandOver((url, *self.token.replica_urls), self.token.system_roots)
+        self._prefer_location(HandOver((url, *self.token.replica_urls), self.token.system_roots))
+
+    def _prefer_location(self, location: HandOver) -> None:
+        self._locations = deque(dict.fromkeys([location, *self._locations]))
 
     def load_invitation(self) -> Invitation | None:
         """Return None until the owner has approved the key."""
-        invitation = self.token.issue_invitation(self._key.public_key)
-        if invitation is None and self._approval_path.exists():
-            invitation = read_record_file(
-                self._approval_path, _FILE_KIND, Invitation, is_secret=True
-            )
-        if invitation and not (key_path := get_key_path(self.directory, invitation)).exists():
-            write_seed(key_path, self._seed)
+        if invitation := self._read_invitation():
+            self._save_invitation(invitation)
         return invitation
+
+    def _read_invitation(self) -> Invitation | None:
+        """The run repeats an approval whose file is damaged."""
+        if self._invitation is None:
+            try:
+                self._invitation = read_record_file(self._approval_path, _FILE_KIND, Invitation)
+            except FormatVersionError:
+                raise
+            except ConfigurationError:
+                return None
+            read_record_file(self._approval_path, _FILE_KIND, Invitation, is_secret=True)
+        return self._invitation
+
+    def _save_invitation(self, invitation: Invitation) -> None:
+        if self._is_approval_unsaved:
+            write_record_file(self._approval_path, _FILE_KIND, invitation, is_secret=True)
+            self._is_approval_unsaved = False
+        if not (key_path := get_key_path(self.directory, invitation)).exists():
+            write_seed(key_path, self._seed)
 
     async def wait_for_approval(
         self,
@@ -105,10 +149,10 @@ class Applicant:
     ) -> Invitation:
         """Raise `InvalidRequestError` if the run refuses the key.
 
-        Until a replica has answered once, an outage raises `UnavailableError`.
+        Until a replica has answered this key once, an outage raises `UnavailableError`.
         """
-        machine, is_queued, has_connected = None, False, False
-        while not (invitation := await asyncio.to_thread(self.load_invitation)):
+        machine, is_queued = None, False
+        while not (invitation := await asyncio.to_thread(self._read_invitation)):
             urls = self._get_urls(self._location)
             try:
                 async with connect_run(
@@ -118,34 +162,53 @@ class Applicant:
                     retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS,
                     on_retry=on_retry,
                 ) as connection:
-                    has_connected = True
+                    self._has_connected = True
                     await urls.record_connection(connection)
-                    if await self._follow_handover(connection) or await self._claim_invite(
-                        connection
-                    ):
+                    await self._save_state()
+                    if await self._follow_handover(connection):
+                        # Two runs' hand-overs can name each other's URLs.
+                        await asyncio.sleep(HANDOVER_DELAY_MS / 1000)
+                        continue
+                    if await self._claim_invite(connection):
                         continue
                     machine = machine or await examine(connection)
                     delay_ms = await self._renew_application(connection, profile, machine)
+                    await self._save_state()
                 if delay_ms and not is_queued:
                     is_queued = True
                     await on_queued()
             except UnavailableError as error:
                 if await urls.find_new_replicas(self.token.owner_key):
                     continue
-                if not has_connected:
+                if not self._has_connected:
                     raise
                 on_retry(error)
                 is_queued = False  # The user's last line must not stay that error.
                 self._locations.rotate(-1)  # The owner may have repeated the hand-over.
                 delay_ms = RETRY_DELAY_MS
             await asyncio.sleep(delay_ms * random.uniform(0.75, 1.25) / 1000)
+        await retry_until_success(
+            partial(asyncio.to_thread, self._save_invitation, invitation),
+            (ConfigurationError, StorageError),
+            SAVE_RETRY_DELAY_MS,
+            lambda error, _: on_retry(error),
+        )
         return invitation
+
+    async def _save_state(self) -> None:
+        """If the directory is full, the next renewal tries again."""
+        state = replace(self._saved_state, locations=tuple(self._locations), receipt=self._receipt)
+        if state != self._saved_state:
+            with suppress(RoundledgerError):
+                await asyncio.to_thread(write_application_state, self._state_path, state)
+                self._saved_state = state
 
     async def _follow_handover(self, connection: Connection) -> bool:
         handover = (await connection.session.call_replica(GET_HANDOVER, Read())).handover
         if handover is None or handover == self._location:
             return False
-        self._locations = deque(dict.fromkeys([handover, *self._locations]))
+        self._prefer_location(handover)
+        await self._save_state()
         return True
 
     async def _claim_invite(self, connection: Connection) -> bool:
@@ -159,7 +222,7 @@ class Applicant:
         )
         if reply.invite:
             verify_signature(run.run_id, reply.invite, self.token.owner_key)
-            await self._save_approval(connection, reply.invite)
+            self._accept_approval(connection, reply.invite)
         return reply.invite is not None
 
     async def _renew_application(
@@ -176,23 +239,26 @@ class Applicant:
         run, session = connection.run, connection.session
         application = sign_application(run, form, self._key)
         try:
-            reply = await send_application(session, application)
+            reply = await send_application(session, application, self._receipt)
         except InvalidRequestError:
             if await self._follow_handover(connection):
                 return RETRY_DELAY_MS
             raise
+        if reply.receipt and self._receipt is None:
+            with suppress(VerificationError):
+                proof = ReceiptProof(run.signed_manifest, reply.receipt)
+                verify_receipt(proof, cast(bytes, self.invite.invite_id), self.token.owner_key)
+                self._receipt = proof
         if reply.enroll_index is None:
             return max(1, reply.renewal_delay_ms)
         invite = await fetch_approved_invite(session, run, application, reply.enroll_index)
-        await self._save_approval(connection, invite)
+        self._accept_approval(connection, invite)
         return 0
 
-    async def _save_approval(self, connection: Connection, invite: Signed[Invite]) -> None:
+    def _accept_approval(self, connection: Connection, invite: Signed[Invite]) -> None:
         urls = self._get_urls(self._location).list_replica_urls()
         system_roots = self._location.system_roots
-        invitation = Invitation(
+        self._invitation = Invitation(
             urls, connection.run.run_id, self.token.owner_key, invite, self._seed, system_roots
         )
-        await asyncio.to_thread(
-            write_record_file, self._approval_path, _FILE_KIND, invitation, is_secret=True
-        )
+        self._is_approval_unsaved = True

@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 from typing import Self
 
+from msgspec import field
 from msgspec.structs import replace
 
 from roundledger.client.local.machine import ResourceLimits
@@ -34,7 +35,7 @@ class VolunteerOptions(Message, frozen=True, kw_only=True):
     name: str | None = None
     team: str | None = None
     # The values of `_GPU_VARIABLES` at the last start, which determine what `device` selects.
-    gpu_variables: dict[str, str] = {}
+    gpu_variables: dict[str, str] = field(default_factory=dict)
 
     def __repr__(self) -> str:
         return "VolunteerOptions()"  # An invite is a secret.

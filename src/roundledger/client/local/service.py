@@ -36,7 +36,9 @@ _INHERITED_VARIABLES = re.compile(
 _SERVICE_PID_VARIABLE = "ROUNDLEDGER_SERVICE_PID"
 # Control characters, and the surrogates that stand for bytes of a path that are not UTF-8.
 _UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f\udc80-\udcff]")
-_FINAL_OUTCOMES = (b'"outcome": "run_complete"', b'"outcome": "convicted"')
+_FINAL_OUTCOMES = [
+    b'"outcome": "%b"' % name for name in (b"run_complete", b"convicted", b"refused")
+]
 
 
 def _build_arguments(*arguments: str, state_directory: Path) -> list[str]:

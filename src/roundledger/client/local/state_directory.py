@@ -4,7 +4,7 @@ import os
 import secrets
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
@@ -124,6 +124,11 @@ def create_key(path: Path) -> SigningKey:
     return SigningKey(seed)
 
 
+def delete_weights(directory: Path, invitations: Iterable[Invitation]) -> None:
+    for item in invitations:
+        shutil.rmtree(directory / format_directory_name(item.run_id), ignore_errors=True)
+
+
 def save_successor(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
     """Make `successor` the run that follows that of `invitation`, instead of any other."""
     link_path = _get_link_path(state_directory, invitation)
@@ -132,8 +137,7 @@ def save_successor(state_directory: Path, invitation: Invitation, successor: Inv
         create_key(key_path)  # The invite is unredeemed.
     record = _SuccessorKey(read_seed(key_path), invitation.run_id, successor)
     # First, because the disk may be full.
-    for item in filter(None, (invitation, replaced)):
-        shutil.rmtree(state_directory / format_directory_name(item.run_id), ignore_errors=True)
+    delete_weights(state_directory, filter(None, (invitation, replaced)))
     successor_path = get_key_path(state_directory, successor)
     write_record_file(successor_path, _SUCCESSOR_KEY_FILE_KIND, record, is_secret=True)
     write_record_file(link_path, _SUCCESSOR_FILE_KIND, successor, is_secret=True)

@@ -45,6 +45,10 @@ class SuccessorReplacedError(RoundledgerError):
     """The owner has restored a run or repeated a hand-over. `join_run` joins the new run."""
 
 
+class KeyRefusedError(InvalidRequestError):
+    """The run's successor does not admit this key. Other keys of the machine may still work."""
+
+
 async def follow_successor(
     invitation: Invitation,
     state_directory: Path | str,
@@ -103,7 +107,7 @@ async def _connect_saved_run(
 
 
 async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
-    """Return the run's latest hand-over, or None if it has none for this key or does not answer."""
+    """Return the run's latest hand-over, or None if it has none or does not answer."""
     with suppress(RoundledgerError):
         return await _read_handover(invitation, state_directory)
     return None
@@ -138,7 +142,7 @@ async def _read_handover(invitation: Invitation, state_directory: Path) -> HandO
         presence = Presence(index, 0, False)
         poller = DutyPoller(connection.session, key.sign(invitation.run_id, presence))
         duties = await poller.fetch_duties(None)
-        return None if duties.is_convicted else duties.handover
+        return duties.handover
 
 
 class SuccessorWatcher:
@@ -208,7 +212,7 @@ class SuccessorWatcher:
             successor = await _claim_invite(parent, key, handover, None, is_direct=parent != child)
         except InvalidRequestError as error:
             if parent == self._current:
-                raise InvalidRequestError(
+                raise KeyRefusedError(
                     f"run {parent.run_id.hex()} has a successor at its URLs, which does not admit "
                     f"this key ({error}); ask the owner for a new invite"
                 ) from error

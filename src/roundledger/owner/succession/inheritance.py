@@ -113,6 +113,15 @@ def _read_inherited_participants(owner: Owner) -> list[InheritedParticipant]:
     return participants
 
 
+def read_ancestor_keys(owner: Owner) -> tuple[list[AncestorKey], set[int]]:
+    """Return the keys that the run's ancestors have enrolled, and the indexes that it admits."""
+    holders = _list_invite_holders(owner.directory, owner.run)
+    orders = next(filter(None, (holder.read_initial_orders(owner.run) for holder in holders)), [])
+    actions = (order.body.action for order in orders)
+    keys = [key for item in actions if isinstance(item, Inherit) for key in item.inheritance.keys]
+    return keys, {item.invite.participant_index for item in _read_inherited_participants(owner)}
+
+
 def _read_probation(action: object) -> tuple[int, ProbationStatus]:
     if isinstance(action, InheritProbation):
         is_active, count = action.probation.is_active, action.probation.contribution_count

@@ -2,7 +2,7 @@
 
 from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import ParticipantRead, build_read_route
-from roundledger.protocol.applications import Application
+from roundledger.protocol.applications import Application, ReceiptProof, SignedReceipt
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.enrollment import SignUpLink
 from roundledger.protocol.identifiers import LogIndexField
@@ -22,6 +22,12 @@ class ApplyReply(Reply, frozen=True):
     enroll_index: LogIndexField | None
     # When to send the application again.
     renewal_delay_ms: Unsigned = 0
+    # None if this replica has no vote.
+    receipt: SignedReceipt | None = None
+
+
+class ReapplyRequest(ApplyRequest, frozen=True):
+    proof: ReceiptProof
 
 
 class OwnerProof(Statement, frozen=True):
@@ -97,6 +103,13 @@ APPLY = Endpoint(
     ApplyReply,
     "Add an application to this replica's queue, or renew it. Send it to every replica.",
     _build_post_route("/v1/applications"),
+)
+REAPPLY = Endpoint(
+    "reapply",
+    ReapplyRequest,
+    ApplyReply,
+    "Like `apply`, after the link's expiry, with a receipt of this run or an ancestor.",
+    _build_post_route("/v1/reapplications"),
 )
 LIST_APPLICATIONS = Endpoint(
     "list_applications",

@@ -355,7 +355,9 @@ class Replica:
         self._witnesses.bind_endpoints(self.service)
         LostReplicaService(self._cluster).bind_endpoints(self.service)
         self._verdicts.bind_endpoints(self.service)
-        bind_admission_endpoints(self.service, self._context, self.applier, self._writes)
+        bind_admission_endpoints(
+            self.service, self._context, self.applier, self._writes, self._keys
+        )
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)
         bind(browsing.LIST_HOST_SLOTS, self._browsing.list_host_slots)

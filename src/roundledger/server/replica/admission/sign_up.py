@@ -10,8 +10,13 @@ from roundledger.network.fair_share import FairShare
 from roundledger.protocol.api import admission
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import ENROLL, EnrollReply, EnrollRequest
-from roundledger.protocol.applications import Application, verify_application
-from roundledger.protocol.encoding import encode
+from roundledger.protocol.applications import (
+    Application,
+    ReceiptProof,
+    verify_application,
+    verify_receipt,
+)
+from roundledger.protocol.encoding import MEBIBYTE, encode
 from roundledger.protocol.enrollment import SignUpLink
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
@@ -19,6 +24,7 @@ from roundledger.protocol.rpc import Service, caller_address
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.replica.admission.queue import ApplicationQueue
+from roundledger.server.replica.admission.receipts import ReceiptSigner
 from roundledger.server.replica.admission.wall_clocks import WallClocks
 from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.state.applier import Applier
@@ -32,6 +38,8 @@ RENEWALS_PER_SECOND = 100
 MIN_RENEWAL_DELAY_MS = 2_000
 MAX_RENEWAL_DELAY_MS = 300_000
 MAX_APPLICATION_BYTES = 4096
+# It holds a manifest, which has a digest and a group for each stripe.
+MAX_REAPPLICATION_BYTES = MEBIBYTE
 QUEUE_PAGE_COUNT = 1000
 
 
@@ -42,9 +50,15 @@ def _build_expiry_error(link: SignUpLink) -> InvalidRequestError:
 
 class SignUpService:
     def __init__(
-        self, run: Run, applier: Applier, writes: WriteService, clocks: WallClocks
+        self,
+        run: Run,
+        applier: Applier,
+        writes: WriteService,
+        clocks: WallClocks,
+        receipts: ReceiptSigner,
     ) -> None:
         self._clocks = clocks
+        self._receipts = receipts
         self._run = run
         self._applier = applier
         self._state = applier.state
@@ -57,6 +71,7 @@ class SignUpService:
     def bind_endpoints(self, service: Service) -> None:
         service.bind(ENROLL, self.enroll_key)
         service.bind(admission.APPLY, self.apply, max_request_bytes=MAX_APPLICATION_BYTES)
+        service.bind(admission.REAPPLY, self.apply, max_request_bytes=MAX_REAPPLICATION_BYTES)
         service.bind(admission.LIST_APPLICATIONS, self.list_applications)
         service.bind(admission.LIST_LINKS, self.list_links)
 
@@ -79,7 +94,8 @@ class SignUpService:
         await self._limit_rate()
         await self._writes.log_inherited_orders()
         await self._applier.prepare_read(Read())
-        return await self._judge_application(request.application)
+        proof = request.proof if isinstance(request, admission.ReapplyRequest) else None
+        return await self._judge_application(request.application, proof)
 
     async def list_applications(self, request: admission.QueueRead) -> admission.QueueReply:
         verify_signature(self._run.run_id, request.proof, self._run.manifest.owner_key)
@@ -98,7 +114,9 @@ class SignUpService:
         )
         return admission.LinksReply(state.position, tuple(links))
 
-    async def _judge_application(self, application: Application) -> admission.ApplyReply:
+    async def _judge_application(
+        self, application: Application, proof: ReceiptProof | None
+    ) -> admission.ApplyReply:
         """It has no barrier: a replica that lags errs only until the next renewal."""
         state, queue, form = self._state, self._queue, application.form.body
         invite = form.build_invite(self._run.manifest.owner_key)
@@ -113,13 +131,21 @@ class SignUpService:
             raise InvalidRequestError(str(error)) from error
         if not queue.renew_application(invite_id, encoded_application := encode(application)):
             link = form.link.body
-            if invite_id not in queue and await self._clocks.has_passed(link.expiry_seconds):
+            if len(encoded_application) > MAX_APPLICATION_BYTES:
+                raise InvalidRequestError(f"the application exceeds {MAX_APPLICATION_BYTES} bytes")
+            if proof:
+                verify_receipt(proof, invite_id, self._run.manifest.owner_key)
+            elif invite_id not in queue and await self._clocks.has_passed(link.expiry_seconds):
                 raise _build_expiry_error(link)
             queue.check_capacity(invite_id, address)
             verify_application(self._run, application)
             queue.add_application(invite_id, link.link_id, encoded_application, address)
         delay_ms = max(MIN_RENEWAL_DELAY_MS, 1000 * len(queue) // RENEWALS_PER_SECOND)
-        return admission.ApplyReply(state.position, None, min(delay_ms, MAX_RENEWAL_DELAY_MS))
+        delay_ms, receipt = (
+            min(delay_ms, MAX_RENEWAL_DELAY_MS),
+            self._receipts.sign_receipt(invite_id),
+        )
+        return admission.ApplyReply(state.position, None, delay_ms, receipt)
 
     async def _limit_rate(self) -> None:
         if (second := get_monotonic_ms() // 1000) != self._current_second:
