@@ -19,9 +19,12 @@ detector called it for each header of whole rounds without yielding. Three other
 the rollback copies only the byte ranges of its headers, and decodes each batch later. A batch whose round has become final meanwhile is compared with
 the final round.
 
+With 12,000 hosts on a loaded machine, the second rollback then stalled for 0.4 s, and the restart still for 2.6 s. Samples of the stack showed
+`PendingUpdates.reconcile`, which judged all 130,000 recovered updates in one callback. It now yields too, as does their registration.
+
 **Not done.** The tester also proposed to keep no header whose upload is only asked to wait or to send its payload. Two such headers are a proof of
 equivocation, and keeping one now costs a constant, so they stay.
 
 **Cost.** The state has one more integer for each abandoned or struck contribution. No rule changes.
 
-**Tests.** `tests/aggregator/test_fleet_costs.py` counts executed lines and allocated bytes with 30 and 300 hosts. All six tests fail without the fix.
+**Tests.** `tests/aggregator/test_fleet_costs.py` counts executed lines and allocated bytes with 30 and 300 hosts. All its tests fail without the fix.

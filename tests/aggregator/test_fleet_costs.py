@@ -11,6 +11,7 @@ from roundledger.ledger.audits.pardons import list_replayable_records
 from roundledger.protocol import entries
 from roundledger.protocol.orders import Pardon
 from roundledger.server.aggregator.ingest import equivocation
+from roundledger.server.aggregator.ingest import pending as pending_module
 from roundledger.server.aggregator.ingest.abandoned_headers import AbandonedHeaders
 from roundledger.server.aggregator.ingest.pending import PendingUpdates, Stage
 from roundledger.server.aggregator.settings import AggregatorSettings
@@ -117,7 +118,7 @@ def test_acceptance_judges_only_the_pending_headers_of_its_slots():
 
 @pytest.mark.parametrize("is_restart", [False, True])
 def test_restart_and_second_rollback_yield_between_batches(monkeypatch, is_restart):
-    monkeypatch.setattr(equivocation, "HEADERS_PER_ITERATION", 10, raising=False)
+    monkeypatch.setattr(equivocation, "HEADERS_PER_ITERATION", 10)
 
     async def measure_detector(host_count):
         script = create_recomputed_script(host_count)
@@ -149,6 +150,23 @@ def test_restart_and_second_rollback_yield_between_batches(monkeypatch, is_resta
     small, large = (SimulatedLoop().run(measure_detector(count)) for count in HOST_COUNTS)
     assert large.line_count <= 12 * small.line_count
     assert large.max_iteration_line_count <= 2 * small.max_iteration_line_count
+
+
+def test_recovered_updates_are_judged_in_batches(monkeypatch):
+    monkeypatch.setattr(pending_module, "HEADERS_PER_ITERATION", 10)
+
+    async def measure_reconciliation(host_count):
+        script = create_recomputed_script(host_count)
+        pending = PendingUpdates(create_ledger_view(script), Mock())
+        for header in script.abandoned_headers:
+            pending.register(header, log_index=0)
+        with measure_work() as work:
+            await work.track_iterations(asyncio.create_task(pending.reconcile()).done)
+        assert not pending.updates
+        return work.max_iteration_line_count
+
+    small, large = (SimulatedLoop().run(measure_reconciliation(count)) for count in HOST_COUNTS)
+    assert large <= 2 * small
 
 
 def test_rollbacks_are_searched_once_for_the_headers_of_one_base():

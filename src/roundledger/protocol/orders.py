@@ -1,5 +1,7 @@
 """Orders that the owner signs, offline, to change a run in progress."""
 
+from functools import cached_property
+
 from roundledger.protocol.amendments import TrainingChange
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -181,7 +183,7 @@ class ExcludeData(Record, frozen=True, tag="exclude_data"):
     training_chunk_count: Positive
 
 
-class RemoveData(Record, frozen=True, tag="remove_data"):
+class RemoveData(Record, frozen=True, tag="remove_data", dict=True):
     """Erase excluded chunks. Both fields include those of every earlier removal."""
 
     chunks: RemovedChunks
@@ -189,10 +191,14 @@ class RemoveData(Record, frozen=True, tag="remove_data"):
     readers: tuple[RoundReaders, ...]
 
     def includes_slot(self, slot: Slot) -> bool:
-        return any(
-            item.round_number == slot.round_number and slot.host_index in item.host_indexes
-            for item in self.readers
-        )
+        return slot.host_index in self.hosts_by_round.get(slot.round_number, ())
+
+    @cached_property
+    def hosts_by_round(self) -> dict[int, tuple[int, ...]]:
+        hosts: dict[int, tuple[int, ...]] = {}
+        for item in self.readers:
+            hosts[item.round_number] = hosts.get(item.round_number, ()) + item.host_indexes
+        return hosts
 
 
 Action = (

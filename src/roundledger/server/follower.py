@@ -321,6 +321,7 @@ class LedgerFollower:
                 raise UnavailableError(f"{name} is behind log_index={self._applied_index}")
             for encoded_entry in feed.entries:
                 apply_entry(state, encoded_entry)
+                await asyncio.sleep(0)
             is_at_check = not feed.entries[-1]
         self.state, self._applied_index, self._has_snapshot = state, state.log_index, True
         self._digests = StateDigests()

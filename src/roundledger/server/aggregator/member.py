@@ -15,7 +15,10 @@ from roundledger.server.aggregator.derive.screening import StatisticsProvider
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.fingerprints import FingerprintStore
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
-from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.equivocation import (
+    HEADERS_PER_ITERATION,
+    EquivocationDetector,
+)
 from roundledger.server.aggregator.ingest.pending import PendingUpdates
 from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ingest.uploads import UploadHandler
@@ -179,8 +182,10 @@ class GroupMember:
         await self.guard.check_history(self.states.get_snapshot_round())
         await self.states.delete_foreign_snapshots()
         await self.maintenance.final_rounds.recover()
-        for header in headers:
+        for count, header in enumerate(headers, 1):
             self.pending.register(header, log_index=0)
+            if count % HEADERS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
 
     async def run(self) -> None:
         store = self.store

@@ -12,7 +12,10 @@ from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits, UpdateAuditors
-from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.equivocation import (
+    HEADERS_PER_ITERATION,
+    EquivocationDetector,
+)
 from roundledger.server.aggregator.ledger_view import LedgerView
 
 # Frequent commands that cannot change whether a header is admissible.
@@ -137,9 +140,17 @@ class PendingUpdates:
 
     async def reconcile(self) -> None:
         """Resolve the headers that are no longer admissible. Those not accepted are evidence."""
+        keys = list(self._unjudged)
+        for start in range(0, len(keys), HEADERS_PER_ITERATION):
+            if start:
+                await asyncio.sleep(0)
+            self._judge_headers(keys[start : start + HEADERS_PER_ITERATION])
+
+    def _judge_headers(self, keys: list[_Key]) -> None:
         state = self._ledger.state
         unaccepted = []
-        for key, pending in list(self._unjudged.items()):
+        for key in filter(self._unjudged.__contains__, keys):
+            pending = self._unjudged[key]
             if pending.log_index <= state.log_index or key[0].round_number <= state.final_round:
                 admission = judge_upload(state, pending.header)
                 del self._unjudged[key]

@@ -7,6 +7,7 @@ round of which the archive has lost a block thus returns to the disk, and is arc
 
 import asyncio
 import math
+from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -68,6 +69,8 @@ MAX_CONCURRENT_WEIGHTS_BYTES = 512 * MEBIBYTE
 MIN_CONCURRENT_ROUNDS = 2
 # Fewer failures to copy a round are normal while a member restarts.
 MIN_ATTEMPT_COUNT = 3
+# Besides the urgent rounds, a listing ranks this many on each side of the derived one.
+MAX_RANKED_ROUNDS = 128
 
 
 class FinalRoundRepairer:
@@ -94,6 +97,8 @@ class FinalRoundRepairer:
         self.failures = self._retries.failures
         # The rounds that had an upload segment at the latest listing.
         self._local_rounds: set[int] = set()
+        # The incomplete rounds nearest to the derived one, while there are too many to rank.
+        self._nearest_rounds: list[int] = []
         # Rounds that last failed before this member had derived them.
         self._underived_rounds: set[int] = set()
         # By failed round: the objects in its upload segment when its latest attempt began.
@@ -117,37 +122,44 @@ class FinalRoundRepairer:
         )
 
     async def recover(self) -> None:
-        store, history = self._store, self._store.history
+        store = self._store
         for name in self._temporary_names:
             await asyncio.to_thread(store.disk.delete_file, name)
-        names: set[str] = set()
-        events = {}
+        events: dict[int, RoundEvent] = {}
         final_round = store.ledger.require_final_round()
-        for number in range(1, final_round + 1):
-            if number == 1 or number % ROUNDS_PER_DIRECTORY == 0:
-                names = await history.list_names(number)
-            is_local = any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS)
-            has_result = history.format_name(number, RESULT_SUFFIX) in names
-            if not (has_result and (is_local or await self._needs_no_file(number, names))):
+        for start in range(0, final_round + 1, ROUNDS_PER_DIRECTORY):
+            if numbers := range(max(1, start), min(final_round + 1, start + ROUNDS_PER_DIRECTORY)):
+                events |= await self._recover_directory(numbers)
+        store.catalog.load_rounds(final_round, events)
+
+    async def _recover_directory(self, numbers: range) -> dict[int, RoundEvent]:
+        store, history = self._store, self._store.history
+        names, events, unread_numbers = await history.list_names(numbers[0]), {}, []
+        has_retention = store.stripe.settings.retention_rounds is not None
+        for number in numbers:
+            has_parity = history.format_name(number, PARITY_SUFFIX) in names
+            if history.format_name(number, RESULT_SUFFIX) not in names:
                 events[number] = RoundEvent.FILES_MISSING
-            elif is_local and store.archive:
+            elif not any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS):
+                # Without retention, a parity proves that the archive had it, which saves a read.
+                if has_retention or not (store.archive and has_parity):
+                    unread_numbers.append(number)
+            elif store.archive:
                 events[number] = RoundEvent.UPLOAD_NEEDED
                 if store.stripe.settings.archive_sums:
                     store.catalog.request_task(number, RoundTask.PRUNE)
-        store.catalog.load_rounds(final_round, events)
+        indexes = await history.find_indexes(unread_numbers)
+        for number in unread_numbers:
+            if not self._needs_no_file(indexes.get(number)):
+                events[number] = RoundEvent.FILES_MISSING
+        return events
 
-    async def _needs_no_file(self, round_number: int, names: set[str]) -> bool:
+    def _needs_no_file(self, index: FinalIndex | None) -> bool:
         """Return whether the round's content is archived or pruned, rather than missing."""
-        store, history = self._store, self._store.history
-        has_retention = store.stripe.settings.retention_rounds is not None
-        # Without retention, a parity proves that the archive had the round, which saves a read.
-        has_parity = history.format_name(round_number, PARITY_SUFFIX) in names
-        if store.archive and has_parity and not has_retention:
-            return True
-        index = await history.find_index(round_number)
         if index is None or index.location in LOCAL_LOCATIONS:
             return False
-        return bool(store.archive) or (has_retention and index.location is Location.PRUNED)
+        has_retention = self._store.stripe.settings.retention_rounds is not None
+        return bool(self._store.archive) or (has_retention and index.location is Location.PRUNED)
 
     def _list_rounds(self) -> list[int]:
         store, final_round = self._store, self._store.ledger.require_final_round()
@@ -156,7 +168,30 @@ class FinalRoundRepairer:
         for number in self._local_rounds:
             if number <= final_round:
                 store.catalog.apply_event(number, RoundEvent.FILES_MISSING)
-        return store.catalog.list_rounds(*INCOMPLETE_STATES)
+        if sum(map(store.catalog.count_rounds, INCOMPLETE_STATES)) <= MAX_RANKED_ROUNDS:
+            return store.catalog.list_rounds(*INCOMPLETE_STATES)
+        derived_round = self._get_derived_round()
+        numbers = self._local_rounds.union(
+            self._list_nearest_rounds(derived_round),
+            range(derived_round + 1, derived_round + 1 + 2 * MAX_CONCURRENT_ROUNDS),
+            self.failures,
+            self.requested_rounds,
+            self._underived_rounds,
+        )
+        return list(filter(store.catalog.is_incomplete, numbers))
+
+    def _list_nearest_rounds(self, derived_round: int) -> list[int]:
+        """After the loss of a disk, ranking all rounds for each batch would be quadratic."""
+        catalog, failures = self._store.catalog, self.failures
+        nearest = [
+            n for n in self._nearest_rounds if catalog.is_incomplete(n) and n not in failures
+        ]
+        if len(nearest) < 2 * MAX_CONCURRENT_ROUNDS:
+            numbers = sorted(set(catalog.list_rounds(*INCOMPLETE_STATES)).difference(failures))
+            offset = bisect_right(numbers, derived_round)
+            nearest = numbers[max(0, offset - MAX_RANKED_ROUNDS) : offset + MAX_RANKED_ROUNDS]
+        self._nearest_rounds = nearest
+        return nearest
 
     def _rank_round(self, number: int) -> tuple[int, ...]:
         """Prefer the rounds that a replay needs, then re-executed, read, new and failed ones."""

@@ -133,9 +133,20 @@ class FinalRoundStore:
 
     async def find_index(self, round_number: int) -> FinalIndex | None:
         """Like `read_index`, but a missing or damaged file is not reported."""
-        with suppress(DamagedRecordError):
-            return await asyncio.to_thread(self._read_index, round_number)
-        return None
+        return (await self.find_indexes([round_number])).get(round_number)
+
+    async def find_indexes(self, round_numbers: Sequence[int]) -> dict[int, FinalIndex]:
+        """Like `find_index`, in one call of a thread."""
+        indexes: dict[int, FinalIndex] = {}
+
+        def read_indexes() -> None:
+            for number in round_numbers:
+                with suppress(DamagedRecordError):
+                    indexes[number] = self._read_index(number)
+
+        if round_numbers:
+            await asyncio.to_thread(read_indexes)
+        return indexes
 
     async def read_deltas(self, round_number: int) -> dict[Digest, bytes]:
         with self._report_damage(round_number):
