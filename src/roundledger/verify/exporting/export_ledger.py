@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from roundledger.client.calls.session import Session
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, EntriesReply
@@ -11,6 +11,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import ConfigurationError, ForkError, VerificationError
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import FileDisk
 from roundledger.verify.exporting.export_directory import ExportDirectory
@@ -63,14 +64,17 @@ async def download_ledger(
     stored = _Chain(origin, held.log_index, as_of.log_index)
     await asyncio.to_thread(_follow_stored_segments, directory, stored)
     staging = ExportDirectory(directory.root / STAGING_NAME, directory.run)
-    shutil.rmtree(staging.root, ignore_errors=True)  # An export that was killed left it.
     if stored.contains_link(as_of) and stored.contains_link(held):
-        return None
+        return shutil.rmtree(staging.root, ignore_errors=True)
     can_extend = stored.link.log_index < as_of.log_index and not stored.contradicts_link(held)
     # Only a download from the origin shows whether the stored entries or the server's are wrong.
-    for start in dict.fromkeys([stored.link if can_extend else origin, origin]):
+    starts = list(dict.fromkeys([stored.link if can_extend else origin, origin]))
+    if staging.get_segment_path(starts[0].log_index + 1).exists():
+        starts.insert(0, starts[0])  # The entries of an interrupted download may be wrong too.
+    for start in starts:
         chain = _Chain(start, held.log_index, as_of.log_index)
-        with _delete_afterwards(staging):
+        with _delete_unless_interrupted(staging):
+            await asyncio.to_thread(_resume_download, staging, chain, as_of.log_index)
             await _download_segments(session, staging, chain, as_of.log_index)
             if not chain.contains_link(as_of):
                 continue
@@ -102,12 +106,30 @@ def _follow_stored_segments(directory: ExportDirectory, chain: _Chain) -> None:
             chain.add_entries(directory.read_segment(chain.link.log_index + 1))
 
 
+def _resume_download(staging: ExportDirectory, chain: _Chain, last_index: int) -> None:
+    """Follow the staged segments that continue `chain` up to `last_index`. Delete the others."""
+    other_paths = set(staging.list_segment_paths())
+    with suppress(ConfigurationError, VerificationError):
+        while entries := staging.read_segment(first_index := chain.link.log_index + 1):
+            if chain.link.log_index + len(entries) > last_index:
+                break
+            chain.add_entries(entries)
+            other_paths.remove(staging.get_segment_path(first_index))
+    for path in other_paths:
+        path.unlink()
+
+
 @contextmanager
-def _delete_afterwards(staging: ExportDirectory) -> Iterator[None]:
+def _delete_unless_interrupted(staging: ExportDirectory) -> Iterator[None]:
+    is_interrupted = False
     try:
         yield
+    except (RequestError, asyncio.CancelledError):
+        is_interrupted = True
+        raise
     finally:
-        shutil.rmtree(staging.root, ignore_errors=True)
+        if not is_interrupted:
+            shutil.rmtree(staging.root, ignore_errors=True)
 
 
 async def _fetch_entries(
@@ -149,6 +171,6 @@ def _install_segments(
     for path in directory.list_segment_paths():
         if path >= first_path:
             path.unlink()
-    for path in sorted(staging.ledger_path.iterdir()):
+    for path in sorted(staging.list_segment_paths()):
         name = path.relative_to(staging.root).as_posix()
         disk.rename_file(f"{STAGING_NAME}/{name}", name)
