@@ -82,7 +82,8 @@ class ModelledReplica:
 
 
 def build_reads(replica: ModelledReplica) -> dict[str, Callable[[], Awaitable[object]]]:
-    state, presence, voided = replica.state, PresenceTable(), VoidedPasses(replica, replica)
+    state, presence = replica.state, PresenceTable()
+    voided = VoidedPasses(replica, replica, Mock())
     presence.update_sets(OnlineSets(*[(0, len(state.participants))] * 2), 0)
     final_rounds = FinalRounds(state.run_id, replica, replica)
     rounds = ReadService(Mock(), replica, replica, final_rounds, voided)

@@ -4,8 +4,11 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+from msgspec.structs import replace
+
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.api.browsing import BrowsingService
+from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.peer_api import LeaderView
 from roundledger.server.replica.presence import PresenceTable
@@ -16,8 +19,10 @@ from roundledger.server.replica.state.history_records import (
     encode_records,
 )
 from roundledger.server.replica.state.voided_passes import VoidedPasses
+from roundledger.server.replica.state.work_index import WorkIndex
 from roundledger.server.waiting import ChangeNotifier
 from tests.audits.script import AuditScript
+from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop
 
 
@@ -32,11 +37,19 @@ class ScriptedReplica(AuditScript):
         self.next_refresh_number = self.refreshed_number = 0
         self.loaded_rounds, self.has_history = [], True
         self.liveness = Mock(view=LeaderView(), presence=PresenceTable(), view_listeners=[])
-        self.voided_passes = VoidedPasses(self, self)
+        self.disk, self.uncopied_round_count = MemoryDisk(), 0
+        self.start_services()
+
+    def start_services(self):
+        """A second call is like a restart from a current snapshot."""
+        self.entry_listeners.clear()
+        self.index = WorkIndex(self.disk, self, self)
+        voided = self.voided_passes = VoidedPasses(self, self, self.index)
         final_rounds = SimpleNamespace(get_round=self.load_round)
-        self.reads = ReadService(Mock(), self, self, final_rounds, self.voided_passes)
-        self.browsing = BrowsingService(
-            self, self, self, self.liveness.presence, self.voided_passes
+        self.reads = ReadService(Mock(), self, self, final_rounds, voided)
+        self.browsing = BrowsingService(self, self, self, self.liveness.presence, voided)
+        self.certificates = CertificateService(
+            self.keyed_run.run, (), Mock(), self, final_rounds, voided
         )
 
     def append(self, command):
@@ -68,8 +81,12 @@ class ScriptedReplica(AuditScript):
         self.loaded_rounds.append(round_number)
         return RoundDetails(self.final_rounds[round_number - 1], {})
 
+    async def load_totals(self, round_number):
+        return replace(self.final_rounds[round_number - 1], contributions=())
+
     async def load_round(self, round_number):
-        return SimpleNamespace(final_round=self.final_rounds[round_number - 1], headers=())
+        final_round, tree = self.final_rounds[round_number - 1], SimpleNamespace(root=bytes(32))
+        return SimpleNamespace(final_round=final_round, headers=(), tree=tree, unaudited_counts={})
 
     async def load_summaries(self, round_numbers):
         details = [await self.load_details(number) for number in round_numbers]

@@ -75,10 +75,10 @@ async def test_disproved_pass_of_a_convicted_key_causes_a_recount():
         replica.convict_participant(index)
     task = asyncio.create_task(replica.voided_passes.run())
     await replica.voided_passes.wait_until_current()
-    assert not replica.voided_passes.list_contributions(1)
+    assert replica.voided_passes.find_round_count(1) == 0
     reexecute_final_header(replica, fake)
     await replica.voided_passes.wait_until_current()
-    assert replica.voided_passes.list_contributions(1)
+    assert replica.voided_passes.find_round_count(1)
     task.cancel()
 
 
@@ -100,7 +100,12 @@ async def test_unreadable_round_does_not_block_the_rechecks_of_others():
     cluster = Mock(call_leader=AsyncMock())
     load_final_slot = AsyncMock(return_value=entries.FinalSlot((), ()))
     requester = RecheckRequester(
-        cluster, replica.state, Mock(get_round=get_round), replica.voided_passes, load_final_slot
+        cluster,
+        replica.state,
+        Mock(get_round=get_round),
+        replica.index,
+        replica.voided_passes,
+        load_final_slot,
     )
     tasks = [asyncio.create_task(part.run()) for part in (replica.voided_passes, requester)]
     await wait_until(lambda: cluster.call_leader.called or tasks[1].done(), interval_ms=100)
@@ -125,5 +130,5 @@ async def test_conviction_rescans_only_the_rounds_since_its_key_enrolled():
     await replica.voided_passes.wait_until_current()
 
     assert replica.loaded_rounds == []
-    assert all(map(replica.voided_passes.list_contributions, (1, 2, 3)))
+    assert all(map(replica.voided_passes.find_round_count, (1, 2, 3)))
     task.cancel()

@@ -1,6 +1,9 @@
 """What replicas state about final rounds. Offline replay derives the same statements."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import find_conviction, list_offenders
 from roundledger.ledger.audits.standing import is_still_verified
@@ -19,6 +22,15 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.node_set import KeyChange
 from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import Signed
+
+
+class VoidedCounts(NamedTuple):
+    """The contributions that were verified at their finality, and no longer are."""
+
+    round_count: int = 0
+    # Both over that round and all before it. The second counts those of convicted executors.
+    lineage_count: int = 0
+    convicted_count: int = 0
 
 
 def add_unaudited_counts(
@@ -48,22 +60,45 @@ def list_voided_contributions(
     ]
 
 
-def _count_unaudited_convicted(
+def count_voided(
     state: LedgerState,
-    unaudited_counts: Mapping[ParticipantIndex, int],
-    voided: Sequence[tuple[RoundNumber, FinalContribution]],
+    round_number: RoundNumber,
+    voided_by_round: Mapping[RoundNumber, Sequence[FinalContribution]],
+) -> VoidedCounts:
+    executors = [
+        (item.executor_index, number)
+        for number, items in voided_by_round.items()
+        if number <= round_number
+        for item in items
+    ]
+    if state.rules.limits_pardons:
+        convicted_count = sum(find_conviction(state, *item) is not None for item in executors)
+    else:
+        offenders = set(list_offenders(state))
+        convicted_count = sum(index in offenders for index, _ in executors)
+    return VoidedCounts(len(voided_by_round.get(round_number, ())), len(executors), convicted_count)
+
+
+def subtract_voided(finalization: Finalization, voided: VoidedCounts) -> Finalization:
+    return replace(
+        finalization,
+        reexecuted_count=finalization.reexecuted_count - voided.round_count,
+        lineage_reexecuted_count=finalization.lineage_reexecuted_count - voided.lineage_count,
+        unaudited_convicted_count=finalization.unaudited_convicted_count + voided.convicted_count,
+    )
+
+
+def _count_unaudited_convicted(
+    state: LedgerState, unaudited_counts: Mapping[ParticipantIndex, int]
 ) -> int:
     """Under revision 1, leave out the rounds that opened after a key's last pardon."""
     counts = {index: unaudited_counts.get(index, 0) for index in list_offenders(state)}
-    if not state.rules.limits_pardons:
-        return sum(counts.values()) + sum(item.executor_index in counts for _, item in voided)
-    for index in counts.keys() - state.convictions.keys():
+    for index in counts.keys() - state.convictions.keys() if state.rules.limits_pardons else ():
         # Both count from round 1 on, so the lower one ends with the earlier round.
         counts[index] = min(
             counts[index], state.participants[index].audits.pardoned_unaudited_count
         )
-    convictions = (find_conviction(state, item.executor_index, number) for number, item in voided)
-    return sum(counts.values()) + sum(item is not None for item in convictions)
+    return sum(counts.values())
 
 
 def build_finalization(
@@ -75,12 +110,6 @@ def build_finalization(
 ) -> Finalization:
     """`unaudited_counts` covers `final_round` and every round before it."""
     commit = final_round.commit
-    voided = [
-        (number, item)
-        for number, items in voided_by_round.items()
-        if number <= commit.round_number
-        for item in items
-    ]
     withdrawals = (
         item
         for item in state.orders
@@ -91,17 +120,16 @@ def build_finalization(
     training = select_training(state.training_amendments, commit.round_number)
     additions = tuple(item for item in training if item.change.dataset)
     notices = CertifiedNotices(additions=additions, ancestors=ancestors, orders=orders)
-    return Finalization(
+    finalization = Finalization(
         round_number=commit.round_number,
         checkpoint=state.build_checkpoint(commit),
         contribution_root=contribution_root,
         contribution_count=commit.contribution_count,
-        reexecuted_count=sum(item.is_reexecuted for item in final_round.contributions)
-        - len(voided_by_round.get(commit.round_number, ())),
+        reexecuted_count=sum(item.is_reexecuted for item in final_round.contributions),
         lineage_contribution_count=final_round.lineage_contribution_count,
-        lineage_reexecuted_count=final_round.lineage_reexecuted_count - len(voided),
+        lineage_reexecuted_count=final_round.lineage_reexecuted_count,
         as_of=max(final_round.link, state.certificate_link, key=lambda link: link.log_index),
-        unaudited_convicted_count=_count_unaudited_convicted(state, unaudited_counts, voided),
+        unaudited_convicted_count=_count_unaudited_convicted(state, unaudited_counts),
         advisories=tuple(
             advisory
             for advisory in state.advisories
@@ -109,6 +137,7 @@ def build_finalization(
         ),
         orders=notices if additions or ancestors else orders,
     )
+    return subtract_voided(finalization, count_voided(state, commit.round_number, voided_by_round))
 
 
 def build_credit_notice(state: LedgerState, participant_index: ParticipantIndex) -> CreditNotice:

@@ -63,6 +63,7 @@ from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.snapshots import load_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.replica.state.voided_passes import VoidedPasses
+from roundledger.server.replica.state.work_index import WorkIndex
 from roundledger.server.replica.voter_changes import VoterChanges
 
 # A removal of data takes about 3 bytes for each contribution that read it.
@@ -126,7 +127,8 @@ class Replica:
         )
         self._voters = VoterChanges(cluster, applier, history, self._transfer)
         final_rounds = FinalRounds(run.run_id, self.log, history)
-        voided = self.voided_passes = VoidedPasses(applier, history)
+        index = self._work_index = WorkIndex(context.disk, applier, history)
+        voided = self.voided_passes = VoidedPasses(applier, history, index)
         self._liveness = LivenessReporter(cluster, self.state)
         self._leader = Leader(
             cluster, applier, checker, signatures, settings, beacons, context.node_urls
@@ -139,10 +141,10 @@ class Replica:
         self._batches = ProposalBatches(cluster, self.service)
         self._levels = LevelService(applier, signatures, self._batches)
         self._writes = WriteService(
-            run, cluster, applier, signatures, history, final_rounds, voided, self._batches
+            run, cluster, applier, signatures, final_rounds, voided, self._batches
         )
         self._rechecks = RecheckRequester(
-            cluster, self.state, final_rounds, voided, self._writes.load_final_slot
+            cluster, self.state, final_rounds, index, voided, self._writes.load_final_slot
         )
         self._reads = ReadService(context, applier, history, final_rounds, voided)
         self._status = StatusService(cluster, applier, self._liveness)
@@ -183,6 +185,7 @@ class Replica:
                 self._publish_state,
                 self._follow_fleet_size,
                 self._history.run,
+                self._work_index.run,
                 self.voided_passes.run,
                 self.applier.run,
                 self._liveness.run,

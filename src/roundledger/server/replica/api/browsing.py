@@ -1,9 +1,10 @@
 """The paged reads behind the dashboard."""
 
+from itertools import islice
+
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
-from roundledger.ledger.certification import list_voided_contributions
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.ledger.table.views import get_contribution
 from roundledger.ledger.takedowns import list_requested_rechecks
@@ -125,11 +126,7 @@ class BrowsingService:
         pages, voided_passes = await self._load_final_round(number), self._voided_passes
         while True:
             await self._applier.prepare_read(request)
-            if voided_passes.is_current():
-                voided = voided_passes.list_contributions(number)
-                break
-            if (candidates := voided_passes.get_partial_scan().get(number)) is not None:
-                voided = list_voided_contributions(state, number, candidates)
+            if (voided_count := voided_passes.find_round_count(number)) is not None:
                 break
             await voided_passes.scan_round(number)
         final = pages.list_contributions(page.start, page.stop)
@@ -137,7 +134,7 @@ class BrowsingService:
             state.position,
             pages.count_contributions(),
             tuple(_summarize_final_slot(state, number, item) for item in final),
-            pages.reexecuted_count - len(voided),
+            pages.reexecuted_count - voided_count,
             pages.struck[page],
         )
 
@@ -190,7 +187,8 @@ class BrowsingService:
     def _find_recheck_round(self) -> int | None:
         if not self._voided_passes.is_current() or self._voided_passes.may_void_more():
             return 1 if self._state.rules.rechecks_final_work else None
-        slots = self._voided_passes.list_due_rechecks() + list_requested_rechecks(self._state)
+        first_due = islice(self._voided_passes.iterate_due_rechecks(), 1)
+        slots = *first_due, *list_requested_rechecks(self._state)
         return min((number for number, _ in slots), default=None)
 
     async def get_evidence(self, request: browsing.EvidenceRead) -> browsing.EvidenceReply:

@@ -2,11 +2,14 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from roundledger.ledger.audits.pardons import find_conviction
 from roundledger.ledger.certification import (
     build_credit_notice,
     build_finalization,
     list_key_replacements,
+    subtract_voided,
 )
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.attestations import (
@@ -18,6 +21,7 @@ from roundledger.protocol.api.attestations import (
     ConvictionReply,
     CreditReply,
 )
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.certificates import (
     Attestation,
     Certificate,
@@ -83,13 +87,13 @@ class CertificateService:
         service.bind(COSIGN_CONVICTION, self.cosign_conviction)
 
     async def get_certificate(self, request: reads.CertificateRead) -> reads.CertificateReply:
-        await self._applier.prepare_read(request)
+        await self._prepare_counts(request)
         position, round_number = self._state.position, request.round_number
         certificate = await self._get_certificate(round_number or max(1, self._state.final_round))
         return reads.CertificateReply(position, certificate)
 
     async def get_inclusion_proof(self, request: reads.InclusionRead) -> reads.InclusionReply:
-        await self._applier.prepare_read(request)
+        await self._prepare_counts(request)
         position, round_number = self._state.position, request.round_number
         certificate = await self._get_certificate(round_number)
         loaded = await self._final_rounds.get_round(round_number, MAX_UNVERIFIED_PROOF_MS)
@@ -103,7 +107,7 @@ class CertificateService:
 
     async def get_attestation(self, request: AttestationRead) -> AttestationReply:
         await self._applier.synchronize()
-        await self._applier.prepare_read(request)
+        await self._prepare_counts(request)
         position, round_number, nonce = self._state.position, request.round_number, request.nonce
         certificate = await self._get_certificate(round_number)
         attestation = await self._cosigner.collect_signatures(
@@ -145,12 +149,13 @@ class CertificateService:
 
     async def cosign_round(self, request: reads.RoundRead) -> CosignReply:
         await self._applier.prepare_read(request)
-        return self._cosigner.sign_statement(await self.derive_finalization(request.round_number))
+        finalization = await self.derive_finalization(request.round_number, request.min_log_index)
+        return self._cosigner.sign_statement(finalization)
 
     async def cosign_attestation(self, request: AttestationRead) -> CosignReply:
         """The caller has confirmed `min_log_index` as the commit index since it got the nonce."""
         await self._applier.prepare_read(request)
-        finalization = await self.derive_finalization(request.round_number)
+        finalization = await self.derive_finalization(request.round_number, request.min_log_index)
         attestation = await self._derive_attestation(
             request.nonce, request.min_log_index, finalization
         )
@@ -159,6 +164,13 @@ class CertificateService:
     async def cosign_conviction(self, request: reads.ParticipantRead) -> CosignReply:
         await self._applier.prepare_read(request)
         return self._cosigner.sign_statement(self._derive_notice(request.participant_index))
+
+    async def _prepare_counts(self, request: Read) -> None:
+        """Call before taking the position. A further conviction may arrive during a recount."""
+        await self._applier.prepare_read(request)
+        if not self._voided_passes.is_current():
+            await self._voided_passes.wait_until_current()
+            await self._applier.prepare_read(request)
 
     async def _derive_attestation(
         self, nonce: Nonce, log_index: int, finalization: Finalization
@@ -183,14 +195,20 @@ class CertificateService:
         if round_number > self._state.final_round:
             raise NotFoundError(f"round {round_number} is not final")
 
-    async def derive_finalization(self, round_number: int) -> Finalization:
+    async def derive_finalization(
+        self, round_number: int, log_index: int | None = None
+    ) -> Finalization:
+        """Describe the state at `log_index` if only rechecks have followed, or else the present."""
         self._check_final(round_number)
         loaded = await self._final_rounds.get_round(round_number)
         await self._voided_passes.wait_until_current()
-        voided = self._voided_passes.group_by_round()
-        return build_finalization(
-            self._state, loaded.final_round, loaded.tree.root, loaded.unaudited_counts, voided
+        state, final_round = self._state, loaded.final_round
+        voided, link = self._voided_passes.count_voided(round_number, log_index or state.log_index)
+        finalization = build_finalization(
+            state, final_round, loaded.tree.root, loaded.unaudited_counts, {}
         )
+        as_of = max(final_round.link, link, key=lambda item: item.log_index)
+        return replace(subtract_voided(finalization, voided), as_of=as_of)
 
     async def _get_certificate(self, round_number: int) -> Certificate:
         """Return the certificate that describes the state at the time of the call."""
@@ -198,14 +216,14 @@ class CertificateService:
         state = self._state
         log_index, key = state.log_index, (round_number, state.certificate_link.log_index)
         certificate = await self._certificates.get_value(
-            key, lambda: self._build_certificate(round_number)
+            key, lambda: self._build_certificate(round_number, log_index)
         )
         if certificate.finalization.as_of.log_index > log_index:
             raise UnavailableError(f"the certificate of round {round_number} has just changed")
         return certificate
 
-    async def _build_certificate(self, round_number: int) -> Certificate:
-        finalization = await self.derive_finalization(round_number)
+    async def _build_certificate(self, round_number: int, log_index: int) -> Certificate:
+        finalization = await self.derive_finalization(round_number, log_index)
         request = reads.RoundRead(
             RoundNumber(round_number), min_log_index=finalization.as_of.log_index
         )

@@ -5,7 +5,6 @@ after `prepare_read`, so each reply describes one state.
 """
 
 from bisect import bisect_right
-from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -19,7 +18,6 @@ from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.invites import InviteRead
 from roundledger.protocol.enrollment import format_invite_id
-from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
@@ -89,19 +87,18 @@ class ReadService:
             numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
             numbers = numbers[: min(request.max_count, max_count)]
             final_count = bisect_right(numbers, state.final_round)
-            scanned = None if voided_passes.is_current() else voided_passes.get_partial_scan()
             if len(stored) < final_count:
                 stored += await self._load_final_summaries(numbers[len(stored) : final_count])
-            elif scanned is not None and any(item.round_number not in scanned for item in stored):
-                # Hosts list rounds after a conviction, so this does not wait for the whole scan.
-                for summary in stored:
-                    if not voided_passes.is_current():
-                        await voided_passes.scan_round(summary.round_number)
-            else:
+                continue
+            counts = [voided_passes.find_round_count(item.round_number) for item in stored]
+            if None not in counts:
                 break
+            # Hosts list rounds after a conviction, so this does not wait for the whole scan.
+            for summary in stored:
+                await voided_passes.scan_round(summary.round_number)
         final = [
-            self._update_summary(item, scanned[item.round_number] if scanned else None)
-            for item in stored
+            self._update_summary(item, count or 0)
+            for item, count in zip(stored, counts, strict=True)
         ]
         non_final = [
             self._summarize_round(state.rounds[RoundNumber(n)]) for n in numbers[final_count:]
@@ -127,7 +124,7 @@ class ReadService:
         voided = list_voided_contributions(state, number, contributions)
         return reads.RoundReply(
             state.position,
-            self._update_summary(summary, voided),
+            self._update_summary(summary, len(voided)),
             loaded.headers,
             reexecuted_hosts,
             final_round.base_commit,
@@ -172,15 +169,11 @@ class ReadService:
             numbers, lambda: self._history.load_summaries(numbers)
         )
 
-    def _update_summary(
-        self, summary: reads.RoundSummary, contributions: Sequence[FinalContribution] | None
-    ) -> reads.RoundSummary:
-        """Add what followed its finality. Without `contributions`, the scan must be current."""
+    def _update_summary(self, summary: reads.RoundSummary, voided_count: int) -> reads.RoundSummary:
+        """Add what followed its finality."""
         state, number = self._state, summary.round_number
-        if contributions is None:
-            contributions = self._voided_passes.list_contributions(number)
-        if voided := list_voided_contributions(state, number, contributions):
-            summary = replace(summary, reexecuted_count=summary.reexecuted_count - len(voided))
+        if voided_count:
+            summary = replace(summary, reexecuted_count=summary.reexecuted_count - voided_count)
         loss_micronats = state.late_losses.get(number, NON_FINITE_MICRONATS)
         if loss_micronats < NON_FINITE_MICRONATS:
             summary = replace(summary, loss_micronats=loss_micronats)

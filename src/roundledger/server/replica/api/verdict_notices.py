@@ -44,7 +44,7 @@ class VerdictNoticeService:
         keys: Sequence[SigningKey],
         cluster: Cluster,
         applier: Applier,
-        derive_finalization: Callable[[int], Awaitable[Finalization]],
+        derive_finalization: Callable[[int, int | None], Awaitable[Finalization]],
     ) -> None:
         self._run = cluster.context.run
         self._cosigner = Cosigner(keys, cluster, applier.state)
@@ -70,7 +70,9 @@ class VerdictNoticeService:
         return related_runs.VerdictsReply(position, report)
 
     async def cosign_verdicts(self, request: VerdictsRead) -> CosignReply:
-        return self._cosigner.sign_statement(await self._derive_notice(request))
+        return self._cosigner.sign_statement(
+            await self._derive_notice(request, request.min_log_index)
+        )
 
     async def get_closings(self, request: Read) -> related_runs.ClosingsReply:
         await self._applier.prepare_read(request)
@@ -105,11 +107,13 @@ class VerdictNoticeService:
             raise UnavailableError(f"the ledger changed during the request: {reply.rejection}")
         return Reply(self._state.position)
 
-    async def _derive_notice(self, request: VerdictsRead) -> VerdictNotice:
+    async def _derive_notice(
+        self, request: VerdictsRead, log_index: int | None = None
+    ) -> VerdictNotice:
         await self._applier.prepare_read(request)
         state, number = self._state, request.round_number
         # No entry is applied between the end of this call and the other fields.
-        finalization = await self._derive_finalization(number) if number else None
+        finalization = await self._derive_finalization(number, log_index) if number else None
         return VerdictNotice(
             additions=state.nodes.voter_additions,
             advisories=tuple(state.advisories),

@@ -47,7 +47,6 @@ from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
 from roundledger.server.replica.request_checks import check_request
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
-from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 VERIFICATIONS_PER_ITERATION = 32
@@ -67,7 +66,6 @@ class WriteService:
         cluster: Cluster,
         applier: Applier,
         signatures: SignatureCache,
-        history: HistoryStore,
         final_rounds: FinalRounds,
         voided_passes: VoidedPasses,
         batches: ProposalBatches,
@@ -78,7 +76,6 @@ class WriteService:
         self._applier = applier
         self._state = applier.state
         self._signatures = signatures
-        self._history = history
         self._final_rounds = final_rounds
         self._voided_passes = voided_passes
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
@@ -145,7 +142,8 @@ class WriteService:
                     raise RejectedCommandError(str(error)) from error
             elif isinstance(action, RemoveData):
                 await self._voided_passes.wait_until_current()
-                check_pending_rechecks(self._state, action, self._voided_passes.list_due_rechecks())
+                due_slots = self._voided_passes.list_due_readers(action)
+                check_pending_rechecks(self._state, action, due_slots)
                 if self._voided_passes.may_void_more():
                     raise RejectedCommandError(
                         "a pending verdict can void passes, whose rechecks would need the data; "
@@ -153,7 +151,7 @@ class WriteService:
                     )
             elif isinstance(action, Retire) and self._state.rules.rechecks_final_work:
                 await self._voided_passes.wait_until_current()
-                if self._voided_passes.list_due_rechecks():
+                if any(self._voided_passes.iterate_due_rechecks()):
                     raise RejectedCommandError(
                         "a recheck is due; try again once a referee has settled it"
                     )
@@ -319,8 +317,6 @@ class WriteService:
         leaf_index = loaded.find_leaf_index(header.slot.host_index)
         if leaf_index is None or loaded.headers[leaf_index].body != header:
             raise RejectedCommandError(f"round {round_number} does not hold the challenged header")
-        base_commit = loaded.final_round.base_commit
-        if base_commit is None and round_number > 1:
-            base_commit = (await self._history.load_summaries([round_number - 1]))[0].commit
+        base_commit = await self._final_rounds.load_base_commit(loaded.final_round)
         contribution = loaded.final_round.contributions[leaf_index]
         return build_final_slot(self._state, base_commit, contribution)

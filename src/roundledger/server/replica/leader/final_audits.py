@@ -1,16 +1,19 @@
 """Names a convicted key's final contributions to the ledger, which has them audited again."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from roundledger.ledger.audits.final_audits import MAX_PENDING_FINAL_AUDITS, is_slot_settled
+from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import Recheck
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.final_audits import FinalAuditBatch, FinalAuditTarget, RequestFinalAudits
+from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import RemoveData
 from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.work_index import WorkIndex
 
 # Each audit downloads the weights of an old round, so a large model has fewer at once.
 MAX_PENDING_PARAMETER_COUNT = 2**31
@@ -29,10 +32,26 @@ def _count_free_capacity(state: LedgerState) -> int:
     return max(1, max_count) - len(state.audits.final_audits)
 
 
-async def build_final_audit_request(
+async def _load_targets(
     state: LedgerState,
     final_rounds: FinalRounds,
-    load_final_slot: Callable[[Header], Awaitable[FinalSlot | None]],
+    round_number: RoundNumber,
+    contributions: Sequence[FinalContribution],
+) -> list[FinalAuditTarget]:
+    final_round, headers = await final_rounds.load_headers(round_number, contributions)
+    base_commit = await final_rounds.load_base_commit(final_round)
+    slots = (build_final_slot(state, base_commit, item) for item in contributions)
+    return [
+        FinalAuditTarget(
+            header=header, passer_indexes=slot.auditor_indexes, stripe_weights=slot.stripe_weights
+        )
+        for header, slot in zip(headers, slots, strict=True)
+        if not is_slot_settled(state, header.body.slot)
+    ]
+
+
+async def build_final_audit_request(
+    state: LedgerState, final_rounds: FinalRounds, index: WorkIndex
 ) -> RequestFinalAudits | None:
     """Continue the queued range with the newest round, if the pending audits leave capacity."""
     if not state.audits.final_ranges or (free_count := _count_free_capacity(state)) <= 0:
@@ -41,21 +60,11 @@ async def build_final_audit_request(
     executor_index, last_round = newest.executor_index, newest.last_round
     targets: list[FinalAuditTarget] = []
     first_round = last_round
-    for number in range(last_round, newest.first_round - 1, -1)[:MAX_ROUNDS_PER_BATCH]:
-        loaded, first_round = await final_rounds.get_round(number), RoundNumber(number)
-        for header, item in zip(loaded.headers, loaded.final_round.contributions, strict=True):
-            if item.executor_index != executor_index or item.is_passed_by_referee:
-                continue
-            if not is_slot_settled(state, header.body.slot) and (
-                final_slot := await load_final_slot(header.body)
-            ):
-                targets.append(
-                    FinalAuditTarget(
-                        header=header,
-                        passer_indexes=final_slot.auditor_indexes,
-                        stripe_weights=final_slot.stripe_weights,
-                    )
-                )
+    numbers = range(newest.first_round, last_round + 1)[-MAX_ROUNDS_PER_BATCH:]
+    executed = await index.load_executed(executor_index, numbers)
+    for first_round in map(RoundNumber, reversed(numbers)):
+        if items := executed.get(first_round):
+            targets += await _load_targets(state, final_rounds, first_round, items)
         if len(targets) >= free_count:
             break
     return RequestFinalAudits(

@@ -6,11 +6,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import cast
 
+from msgspec.structs import replace
+
 from roundledger.protocol.contributions import SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Accept, Entry
-from roundledger.protocol.history import FinalContribution, FinalRound
+from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
 from roundledger.protocol.identifiers import (
     LogIndex,
     ParticipantIndex,
@@ -61,6 +63,20 @@ class FinalRounds:
         return await self._cache.get_value(
             round_number, lambda: self._load_round(round_number), max_unverified_ms
         )
+
+    async def load_headers(
+        self, round_number: int, contributions: Sequence[FinalContribution]
+    ) -> tuple[FinalRound, tuple[SignedHeader, ...]]:
+        """Return the round with only `contributions`, and their headers. It reads no others."""
+        totals = await self._history.load_totals(round_number)
+        final_round = replace(totals, contributions=tuple(contributions))
+        return final_round, await self._read_headers(final_round)
+
+    async def load_base_commit(self, final_round: FinalRound) -> CommittedRound | None:
+        """Return the commit on which the round's slots were computed, or None in round 1."""
+        if final_round.base_commit or (number := final_round.commit.round_number) == 1:
+            return final_round.base_commit
+        return (await self._history.load_totals(number - 1)).commit
 
     async def _load_round(self, round_number: int) -> LoadedRound:
         details = await self._history.load_details(round_number)

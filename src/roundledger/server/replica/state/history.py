@@ -36,6 +36,7 @@ from roundledger.server.replica.state.history_records import (
     Records,
     RoundDetails,
     decode_summary,
+    decode_totals,
     derive_records,
     encode_records,
     is_history_complete,
@@ -105,10 +106,15 @@ class HistoryStore:
         """Other readers take their turns between the batches."""
         summaries: list[RoundSummary] = []
         for start in range(0, len(round_numbers), READ_BATCH_ROUNDS):
-            summaries += await self._load_batch(round_numbers[start : start + READ_BATCH_ROUNDS])
+            records = await self._load_batch(round_numbers[start : start + READ_BATCH_ROUNDS])
+            summaries += map(decode_summary, records)
         return summaries
 
-    async def _load_batch(self, round_numbers: Sequence[int]) -> list[RoundSummary]:
+    async def load_totals(self, round_number: int) -> FinalRound:
+        """Return the round without its contributions."""
+        return decode_totals(*await self._load_batch([round_number]))
+
+    async def _load_batch(self, round_numbers: Sequence[int]) -> list[bytes]:
         unsaved = self._unsaved
         records = {number: unsaved[number].totals for number in round_numbers if number in unsaved}
         if saved_numbers := [number for number in round_numbers if number not in records]:
@@ -117,10 +123,8 @@ class HistoryStore:
                     lambda: {number: self._totals.read_record(number) for number in saved_numbers}
                 )
         return [
-            decode_summary(
-                unpack_record(records[number], number)
-                or unpack_record((await self._repair_round(number)).totals, number)
-            )
+            unpack_record(records[number], number)
+            or unpack_record((await self._repair_round(number)).totals, number)
             for number in round_numbers
         ]
 

@@ -80,6 +80,11 @@ def decompress_record(record: bytes) -> bytes:
         return b""
 
 
+def decode_totals(record: bytes) -> FinalRound:
+    """Return the round without its contributions."""
+    return decode(record, _RoundTotals).final_round
+
+
 def decode_summary(record: bytes) -> RoundSummary:
     totals = decode(record, _RoundTotals)
     final_round, commit = totals.final_round, totals.final_round.commit
