@@ -18,5 +18,16 @@ excess, so the budget admitted one body per second at any cost. The JSON budget 
 **Cost.** The scan takes 3.7 µs for a body like an upload, and 7 ms to refuse the 4,000,000 arrays. Bodies up to 4,608 bytes skip it. The worst list found that still passes,
 262,144 schedules, takes 150 ms, after which its address waits 3 s. A large body with many values is now read before it waits for the budget; `max_upload_bytes` counts it meanwhile.
 
+Together with the [fair queues](fair-read-queues.md) and [eviction](connection-eviction.md), it changes no round's time measurably. Both releases ran alternately:
+
+| Measurement | c50000f6 | With these fixes |
+|---|---|---|
+| `benchmarks.round_overhead --hosts 600` on an idle 32-core machine, median round of three runs. The second column is 8eb549c4, which has other fixes too | 0.335, 0.303, 0.291 s | 0.309, 0.297, 0.275 s |
+| The servers' CPU time per round in those runs | 1.90, 1.79, 1.71 s | 1.86, 1.73, 1.56 s |
+| A bare server's CPU time for a GET, median and range of five runs on a loaded machine | 50 µs (42 to 53) | 52 µs (48 to 60) |
+| For a POST below 1 kB | 50 µs (47 to 58) | 59 µs (45 to 62) |
+| For a POST of 100 kB | 210 µs (184 to 245) | 216 µs (174 to 265) |
+| For a new connection with a GET | 173 µs (128 to 181) | 175 µs (146 to 181) |
+
 **Tests.** `tests/fuzzing/test_request_cost.py` inflates each list, map, tag and enumeration of each POST endpoint in turn, and counts the calls, the memory and the reply's size.
 `tests/network/test_body_limits.py` has the budget. Its test of the budget's refusal sent one long byte string, which is now exempt, so it sends 100,000 numbers.
