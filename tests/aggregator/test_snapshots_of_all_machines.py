@@ -16,7 +16,7 @@ async def start_with_snapshot(run):
     await run.start_run()
     await cluster.wait_for_state(lambda state: state.final_round >= 2)
     run.take_backup()
-    final_round = cluster.nodes["replica-0"].state.final_round
+    final_round = max(cluster.nodes[name].state.final_round for name in cluster.replica_names)
     await cluster.wait_for_state(lambda state: state.final_round >= final_round + 5)
     return final_round
 
