@@ -92,6 +92,10 @@ class ConvictionGuard:
         self._checked_ms = -math.inf
         self._check_failure: str | None = None
 
+    @property
+    def has_mismatch(self) -> bool:
+        return self._check_failure is not None
+
     def record_result(self, state: LedgerState, case: Case, result: SlotResult) -> None:
         """Count a reproduced header or challenge as a passed check, but not for a plug-in.
 

@@ -75,7 +75,7 @@ class FakeReports:
         self._suspended_until_ms: LruCache[str, int] = LruCache(MAX_TRACKED_KEY_COUNT)
         self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
-        self._is_idle = False
+        self._is_idle = self._has_mismatch = False
         # The time from which the next or the current report is overdue.
         self._overdue_ms = 0
         self._changes = ChangeNotifier()
@@ -97,8 +97,13 @@ class FakeReports:
             has_suspected_fake=any(True for _ in self._suspect_cases),
         )
 
-    def append_case(self, cases: Iterable[Case]) -> list[Case]:
-        """Return the referee's `cases`, and behind them the report that is being executed."""
+    def append_case(self, cases: Iterable[Case], *, has_mismatch: bool = False) -> list[Case]:
+        """Return the referee's `cases`, and behind them the report that is being executed.
+
+        With `has_mismatch`, no report becomes overdue: a wrong referee's answer would keep an
+        equally wrong volunteer waiting.
+        """
+        self._has_mismatch = has_mismatch
         ordered = list(cases)
         self._is_idle = not ordered
         self._changes.notify()
@@ -138,6 +143,7 @@ class FakeReports:
         await self._changes.wait_until(lambda: any(self._pending.values()), None)
         arrival_ms = get_monotonic_ms()
         while True:
+            await self._changes.wait_until(lambda: self._is_idle or not self._has_mismatch, None)
             rank = next(rank for rank, pending in self._pending.items() if pending)
             turn_ms = max(arrival_ms, self._pause_end_ms[rank])
             self._overdue_ms = turn_ms + OVERDUE_ROUND_COUNT * self._follower.state.policy.round_ms

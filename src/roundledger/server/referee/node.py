@@ -206,7 +206,8 @@ class Referee:
             if overdue := self._reports.find_overdue_case():
                 hinted.append(overdue)
                 ranked = [*self._suspect_cases, *list_cases(self.state, suspected, hinted, share)]
-            self._evaluator.order_cases(self._reports.append_case(ranked))
+            ranked = self._reports.append_case(ranked, has_mismatch=self._judge.guard.has_mismatch)
+            self._evaluator.order_cases(ranked)
             self.confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
