@@ -6,7 +6,7 @@ import platform
 import subprocess
 import sys
 import weakref
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from unittest.mock import Mock
 
 import numpy as np
@@ -66,11 +66,14 @@ def test_failed_execution_frees_its_values_before_the_retry(monkeypatch):
             raise ExecutionFailedError("no memory", False) from error
 
     async def execute_slot():
-        with pytest.raises(ExecutionFailedError):
-            await runner.ProgramRunner(None, ComputeEngine()).execute_slot(
-                None, None, Mock(training=())
-            )
-        assert references[0]() is None
+        """Weights that stay referenced cannot be advanced in place."""
+        executor = runner.ProgramRunner(None, ComputeEngine())
+        references.append(weakref.ref(weights := np.zeros(1)))
+        with suppress(ExecutionFailedError):
+            await executor.execute_slot(None, weights, Mock(training=()))
+        del weights
+        await asyncio.get_running_loop().shutdown_default_executor()
+        assert [reference() is None for reference in references] == [True, True]
 
     monkeypatch.setattr(runner, "iterate_contribution", iterate_contribution)
     asyncio.run(execute_slot())

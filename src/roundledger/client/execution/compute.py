@@ -11,7 +11,7 @@ import time
 import traceback
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
@@ -66,6 +66,8 @@ class _Task:
     idle_seconds: float = 0
     # The computing thread reads it after each step.
     is_interrupted: bool = False
+    # At most one. In `result`, it would form a cycle with its traceback, which has the inputs.
+    errors: list[Exception] = field(default_factory=list)
 
     def run_steps(self, stops_after_step: bool) -> tuple[Any] | None:
         """Run on a thread until interrupted. Return the result in a tuple once there is one."""
@@ -148,7 +150,10 @@ class ComputeEngine:
         self.reschedule_jobs()
         try:
             value = await result
+            if task.errors:
+                raise task.errors.pop()
         except asyncio.CancelledError:
+            task.errors.clear()
             self.reschedule_jobs()
             raise
         except Exception:
@@ -230,7 +235,8 @@ class ComputeEngine:
         except Exception as error:
             _clear_frames(error)
             if not task.result.done():
-                task.result.set_exception(error)
+                task.errors.append(error)
+                task.result.set_result(None)
         if task.result.done():
             task.discard_state()
         del self._running_tasks[task]
