@@ -16,13 +16,14 @@ from roundledger.training.program import MemoryNeeds, format_gib
 
 # The main memory of PyTorch, and of its CUDA build with Triton.
 CPU_LIBRARY_BYTES, GPU_LIBRARY_BYTES = 256 * 1024**2, 2 * 1024**3
-# PyTorch's allocator reserves more than the live tensors.
+# PyTorch's allocator on a GPU, and glibc's on a CPU, reserve more than the live tensors.
 FRAGMENTATION_FACTOR = 1.08
 
 
 def estimate_cpu_needs(dimensions: Dimensions) -> MemoryNeeds:
     # The CPU backend holds each product in int32 and in float32.
-    step_bytes = _estimate_resident_bytes(dimensions, bytes_per_logit=10)
+    tensor_bytes = _estimate_resident_bytes(dimensions, bytes_per_logit=10)
+    step_bytes = round(FRAGMENTATION_FACTOR * tensor_bytes)
     state_bytes = 12 * dimensions.parameter_count
     return MemoryNeeds(CPU_LIBRARY_BYTES + step_bytes, state_bytes)
 
