@@ -23,12 +23,12 @@ because volunteers then refuse all nodes after a restore from before the rotatio
 demands a new rotation. On real processes, three volunteers waited after such a restore, and went on by themselves after that rotation.
 It costs one parsed certificate per handshake, and every cache must be reloaded at a rotation.
 
-**What stays open.** A new volunteer or a reader has only the owner's key. If the thief intercepts its traffic before it reaches a genuine node, it receives
+**Later invites, links and copies.** `invite` and `sign-up create` put the signed generation into tokens that they issue after a rotation, and `urls.toml` repeats the list.
+I had rejected the first, because released volunteers cannot read such a token. Only runs with a rotation pay that, and the prefix `rl2_` makes the old release name the cause.
+Such a token reaches no node until the new keys are deployed, and release 0.4.0 cannot read that `urls.toml`.
+
+**What stays open.** A volunteer with an earlier invite, or a reader, has only the owner's key. If the thief intercepts its traffic before it reaches a genuine node, it receives
 exactly the bytes that it would have received before the rotation, when it had to accept them. So no message can tell it,
 and only an expiry date could. That needs correct clocks, and an owner who signs again for as long as the run lasts.
 
-| Partial remedy | Why it was not built |
-|---|---|
-| Put the list in new invites | Released volunteers could not read them, and existing invites stay as they are |
-
-**Tests.** `tests/owner/test_certificate_revocation.py`. Those for clients that have reached no genuine node are expected to fail.
+**Tests.** `tests/owner/test_certificate_revocation.py`. The one for an invite from before the rotation is expected to fail.

@@ -7,10 +7,12 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
+from roundledger.client.enrollment.invitation import parse_invitation
+from roundledger.client.enrollment.link_tokens import parse_link_token
 from roundledger.client.events import RequestFailed
 from roundledger.client.volunteer import join_run
 from roundledger.network.certificates import RunAuthority, decode_server_host
-from roundledger.network.tls import create_server_context, get_seen_generations
+from roundledger.network.tls import ServerTrust, create_server_context, get_seen_generations
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.servers.credentials import reissue_server_identity, rotate_node_keys
@@ -167,9 +169,7 @@ def test_restarted_volunteer_refuses_a_replaced_certificate(tmp_path):
         asyncio.run(join_twice(*owner.create_invitations(1)))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an invite holds the owner's key, and no revocation"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the invite precedes the rotation")
 def test_volunteer_refuses_a_replaced_certificate(tmp_path):
     owner = create_small_run(tmp_path, replica_count=1)
     [invitation] = owner.create_invitations(1)
@@ -180,7 +180,26 @@ def test_volunteer_refuses_a_replaced_certificate(tmp_path):
     assert reply is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other file names a revocation")
+@pytest.mark.parametrize("is_link", [False, True])
+def test_new_token_refuses_a_replaced_certificate_before_it_reaches_a_node(tmp_path, is_link):
+    owner = create_small_run(tmp_path, replica_count=1)
+
+    def issue_token():
+        if is_link:
+            return run_json("sign-up", "create", tmp_path, "--quota", 1)["link"]
+        return run_command("invite", tmp_path).stdout.strip()
+
+    assert issue_token().startswith("rl1_")
+    stolen_context = load_context(owner.directory, "replica-0")
+    rotate_node_keys(owner, "replica-0")
+    token = issue_token()
+    parsed = parse_link_token(token) or parse_invitation(token)
+    trust = ServerTrust(parsed.owner_key, run_id=parsed.run_id)
+    with pytest.raises(UnavailableError, match="`amend keys` has replaced this certificate"):
+        call_server(stolen_context, trust)
+    call_server(load_context(owner.directory, "aggregator-0"), trust)
+
+
 def test_directory_with_only_the_manifest_and_urls_refuses_a_replaced_certificate(tmp_path):
     owner = create_small_run(tmp_path / "run", replica_count=1)
     stolen_context, reply = load_context(owner.directory, "referee-0"), None

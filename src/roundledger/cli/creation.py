@@ -330,6 +330,7 @@ def create_invites(
     Keep the id of each, by which `revoke` names it.
     """
     from roundledger.client.enrollment.invitation import format_invitation
+    from roundledger.owner.enrollment.token_generations import sign_key_generation
     from roundledger.owner.ordering.signing import Owner
     from roundledger.storage.local_files import write_file
 
@@ -342,7 +343,8 @@ def create_invites(
         is_auditor=role != InviteRole.HOST,
         operator=operator,
     )
-    tokens = {item.invite.body.name: format_invitation(item) for item in invitations}
+    generation = sign_key_generation(owner)
+    tokens = {item.invite.body.name: format_invitation(item, generation) for item in invitations}
     summary = f"Created {count} invite{'s' * (count > 1)} with role {role}."
     if output:
         rows = "".join(f"{invite_id},{token}\n" for invite_id, token in tokens.items())

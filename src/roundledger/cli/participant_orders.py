@@ -102,7 +102,7 @@ def parse_link_id(text: str, owner_key: bytes) -> bytes:
     from roundledger.client.enrollment.link_tokens import parse_link_token
     from roundledger.protocol.enrollment import parse_invite_id
 
-    if "rl1_" in text.lower():
+    if re.search(r"(?i)rl[0-9]+_", text):
         if (token := parse_link_token(text)) is None:
             raise ConfigurationError("this is an invite, and no sign-up link")
         text = token.link.body.name

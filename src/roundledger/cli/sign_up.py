@@ -64,6 +64,7 @@ def create_link(
     """Print a link, which volunteers pass to `roundledger join`. This works offline."""
     from roundledger.cli.creation import select_role
     from roundledger.client.enrollment.link_tokens import format_link_token
+    from roundledger.owner.enrollment.token_generations import sign_key_generation
     from roundledger.owner.ordering.signing import Owner
 
     if not 0 < days <= MAX_DAYS:
@@ -76,7 +77,7 @@ def create_link(
         is_auditor=role != InviteRole.HOST,
         operator=operator,
     )
-    link, text = token.link.body, format_link_token(token)
+    link, text = token.link.body, format_link_token(token, sign_key_generation(owner))
     print_notes(
         f"Created {link.name} for {quota:,} keys with role {role}, until "
         f"{_format_time(link.expiry_seconds)}.",

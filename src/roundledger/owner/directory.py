@@ -32,6 +32,8 @@ class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
     # Also accept publicly trusted certificates.
     own_certificates: bool
     urls: dict[str, str]
+    # By node, the key generation that replaced its earlier certificates. `amend keys` writes it.
+    replaced_certificates: dict[str, int] | None = None
 
     def write(self, path: Path) -> None:
         write_file(path, format_settings(self).encode())
@@ -125,14 +127,20 @@ class RunDirectory:
         )
 
     def read_revocations(self) -> frozenset[CertificateId]:
-        if not self.revocations_path.exists():
-            return self._revoked
-        path = self.revocations_path
-        return self._revoked.union(read_record_file(path, _REVOCATIONS_KIND, list[CertificateId]))
+        revoked, path = self._revoked, self.revocations_path
+        if self.urls_path.exists():
+            replaced = read_settings(self.urls_path, ClusterUrls).replaced_certificates or {}
+            revoked = revoked.union(replaced.items())
+        if path.exists():
+            revoked = revoked.union(read_record_file(path, _REVOCATIONS_KIND, list[CertificateId]))
+        return revoked
 
     def revoke_certificates(self, certificate_ids: Iterable[CertificateId]) -> None:
         if revoked := sorted(self.read_revocations().union(certificate_ids)):
             write_record_file(self.revocations_path, _REVOCATIONS_KIND, revoked)
+            if self.urls_path.exists():  # A public copy of the directory may have only this file.
+                urls = read_settings(self.urls_path, ClusterUrls)
+                replace(urls, replaced_certificates=dict(revoked)).write(self.urls_path)
 
     def get_node_directory(self, node_name: str) -> NodeDirectory:
         return NodeDirectory(self.nodes_path / node_name)

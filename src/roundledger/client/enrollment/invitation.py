@@ -3,6 +3,7 @@
 import base64
 import re
 
+from roundledger.client.calls.key_generations import KeyGeneration, record_generation
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.encoding import Record, decode, encode
@@ -20,9 +21,11 @@ from roundledger.protocol.signatures import (
     SigningKey,
     verify_signature,
 )
-from roundledger.protocol.versions import check_format_version
+from roundledger.protocol.versions import FormatVersionError, check_format_version
 
 FORMAT_VERSION = 1
+# That of a token whose data is an `_Envelope`.
+ENVELOPE_FORMAT_VERSION = 2
 MAX_TOKEN_CHARACTERS = 16_384
 _CHECKSUM_BYTES = 4
 # What mail and chat programs add: whitespace, invisible line-break hints, quotes and brackets.
@@ -43,6 +46,13 @@ class _Payload(Record, frozen=True):
     is_auditor: bool
     signature: Signature
     invite_key_seed: KeySeed
+
+
+class _Envelope(Record, frozen=True):
+    """The data of a token that was issued after `amend keys`."""
+
+    generation: Signed[KeyGeneration]
+    payload: bytes
 
 
 class Invitation(Record, frozen=True):
@@ -69,7 +79,9 @@ class Invitation(Record, frozen=True):
         return {NodeRole.REPLICA.format_name(i): url for i, url in enumerate(self.replica_urls)}
 
 
-def format_invitation(invitation: Invitation) -> str:
+def format_invitation(
+    invitation: Invitation, generation: Signed[KeyGeneration] | None = None
+) -> str:
     invite = invitation.invite.body
     return encode_token(
         _Payload(
@@ -82,20 +94,28 @@ def format_invitation(invitation: Invitation) -> str:
             invite.is_auditor,
             invitation.invite.signature,
             invitation.invite_key_seed,
-        )
+        ),
+        generation,
     )
 
 
-def encode_token(record: Record, *, is_link: bool = False) -> str:
+def encode_token(
+    record: Record, generation: Signed[KeyGeneration] | None = None, *, is_link: bool = False
+) -> str:
     """Return one word of base32, so letter case does not matter."""
-    payload = encode(record)
+    version, payload = FORMAT_VERSION, encode(record)
+    if generation:
+        version, payload = ENVELOPE_FORMAT_VERSION, encode(_Envelope(generation, payload))
     text = base64.b32encode(payload + _compute_checksum(payload)).decode()
-    return f"rl{FORMAT_VERSION}_{_LINK_MARKER * is_link}{text.rstrip('=').lower()}"
+    return f"rl{version}_{_LINK_MARKER * is_link}{text.rstrip('=').lower()}"
 
 
 def parse_invitation(token: str) -> Invitation:
-    """Decode and verify a pasted token. Error messages never repeat it."""
-    is_link, encoded_payload = decode_token(token)
+    """Decode and verify a pasted token. Error messages never repeat it.
+
+    This process then refuses the server certificates that were replaced before the token's issue.
+    """
+    is_link, encoded_payload, generation = decode_token(token)
     if is_link:
         raise ConfigurationError("this is a sign-up link; pass it to `roundledger join`")
     try:
@@ -106,6 +126,8 @@ def parse_invitation(token: str) -> Invitation:
             payload.signature,
         )
         verify_signature(payload.run_id, invite, payload.owner_key)
+        if generation:
+            record_generation(generation, payload.run_id, payload.owner_key)
     except VerificationError as error:
         raise ConfigurationError(f"the invite is not valid: {error}") from error
     return Invitation(
@@ -122,8 +144,8 @@ def _compute_checksum(payload: bytes) -> bytes:
     return hash_bytes("invitation", payload)[:_CHECKSUM_BYTES]
 
 
-def decode_token(token: str) -> tuple[bool, bytes]:
-    """Return whether it is a sign-up link, and its payload."""
+def decode_token(token: str) -> tuple[bool, bytes, Signed[KeyGeneration] | None]:
+    """Return whether it is a sign-up link, its payload, and its unverified key generation."""
     if len(token) > MAX_TOKEN_CHARACTERS:
         raise ConfigurationError(
             f"the invite has {len(token)} characters; the limit is {MAX_TOKEN_CHARACTERS}"
@@ -132,7 +154,8 @@ def decode_token(token: str) -> tuple[bool, bytes]:
     if match is None:
         raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
     version, link_marker, text = match.groups()
-    check_format_version("the invite", int(version), FORMAT_VERSION)
+    if int(version) != FORMAT_VERSION:
+        check_format_version("the invite", int(version), ENVELOPE_FORMAT_VERSION)
     damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
     try:
         data = base64.b32decode(text + "=" * (-len(text) % 8), casefold=True)
@@ -141,4 +164,12 @@ def decode_token(token: str) -> tuple[bool, bytes]:
     payload, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
     if checksum != _compute_checksum(payload):
         raise ConfigurationError(damage_message)
-    return bool(link_marker), payload
+    if int(version) == FORMAT_VERSION:
+        return bool(link_marker), payload, None
+    try:
+        envelope = decode(payload, _Envelope)
+    except VerificationError as error:
+        raise FormatVersionError(
+            f"the invite does not have format version {version}, which its prefix states"
+        ) from error
+    return bool(link_marker), envelope.payload, envelope.generation

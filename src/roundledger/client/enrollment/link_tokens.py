@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from roundledger.client.calls.key_generations import KeyGeneration, record_generation
 from roundledger.client.enrollment.invitation import Invitation, decode_token, encode_token
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
@@ -45,18 +46,20 @@ class LinkToken(Record, frozen=True):
         return Invitation(*terms, invite, seeds.operator_seed, self.system_roots)
 
 
-def format_link_token(token: LinkToken) -> str:
-    return encode_token(token, is_link=True)
+def format_link_token(token: LinkToken, generation: Signed[KeyGeneration] | None = None) -> str:
+    return encode_token(token, generation, is_link=True)
 
 
 def parse_link_token(text: str) -> LinkToken | None:
     """Decode and verify a pasted token. Return None for that of an invite."""
-    is_link, payload = decode_token(text)
+    is_link, payload, generation = decode_token(text)
     if not is_link:
         return None
     try:
         token = decode(payload, LinkToken)
         verify_signature(token.run_id, token.link, token.owner_key)
+        if generation:
+            record_generation(generation, token.run_id, token.owner_key)
     except VerificationError as error:
         raise ConfigurationError(f"the sign-up link is not valid: {error}") from error
     return replace(token, replica_urls=tuple(map(normalize_url, token.replica_urls)))
