@@ -13,3 +13,10 @@ With two real steps of about 2 s and 500 MiB on one core, three runs each:
 
 The steps share the device, so the slot ends no sooner, and the memory doubles. It could gain only by exceeding `--cpu-cores`.
 It was undone, and the issue stays open.
+
+Two further ideas were only considered:
+
+| Idea | Why it was not built |
+|---|---|
+| Interrupt between a step's operations | The engine already does, where a step runs operation by operation. A fused step is one call of the program, which changes its state in place. Abandoning it would restart the whole audit, and a plug-in's call has no such point |
+| The leader announces a delayed round one step ahead | It delays every such round for the whole fleet, by the slowest host's step, to save a few hosts one update |
