@@ -18,7 +18,7 @@ every aggregator of the manifest, and checks every order.
 
 - The run id must be that of a logged ancestor before any signature is checked. That holds for closing statements too.
 - A report lists at most 1,024 orders. This also bounds what the replicas of another owner's parent can make the leader's poll cost.
-- A manifest with an aggregator index of 4,096 or more does not decode. Orders already had that limit. This covers `replay` and `verify` of a stranger's files.
+- A manifest with an aggregator index of 4,096 or more does not verify. Orders already had that limit. This covers `replay` and `verify` of a stranger's files.
 
 The limit on orders is no `max_length` of the record, because stored entries must decode as before.
 

@@ -15,7 +15,7 @@ To the nodes, a snapshot equals a power cut. Two outside parties know better, an
 ## Fix
 
 - At each start, an aggregator asks the archive for the round after the ledger's last final one, and then passes a read barrier. If the archive is silent for 2 s, the node
-  starts and keeps asking.
+  starts and keeps asking. Each attempt has a timeout: without one, a request that hung since before the archive's return outlasted the wait below.
 - An aggregator that finds such a round reports nothing, so no round commits or becomes final. It still serves reads, because `restore` takes weights from such nodes.
 - Until an aggregator with an archive has passed that check, its anchor does not verify the ledger. After a cold start, the ledger therefore takes no order, not even `continue`.
 - A replica finalizes nothing for one round length of ledger time after it first serves, and for at least 5 s. The first start of a run is exempt.

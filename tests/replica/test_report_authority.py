@@ -10,6 +10,7 @@ from roundledger.protocol import orders
 from roundledger.protocol.api import related_runs
 from roundledger.protocol.closing import ClosingReason
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.manifest import MAX_NODES_PER_ROLE, sign_manifest
 from roundledger.protocol.nodes import NodeId, RemoveNode
@@ -177,5 +178,5 @@ def test_manifest_has_a_bounded_number_of_aggregators():
     keyed_run = create_parent().keyed_run
     manifest = keyed_run.run.manifest
     groups = ((0, MAX_NODES_PER_ROLE),) * len(manifest.stripe_groups)
-    with pytest.raises(ValueError, match="aggregator index"):
+    with pytest.raises(VerificationError, match="aggregator index"):
         sign_manifest(replace(manifest, stripe_groups=groups), keyed_run.owner_key)

@@ -159,10 +159,6 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
             raise ValueError(f"stripe_groups and initial_checkpoint need {stripe_count} stripes")
         if any(not group or len(set(group)) != len(group) for group in self.stripe_groups):
             raise ValueError(f"stripe_groups={self.stripe_groups} has an empty or repeating group")
-        if self.aggregator_count > MAX_NODES_PER_ROLE:
-            raise ValueError(
-                f"stripe_groups has an aggregator index of {MAX_NODES_PER_ROLE} or more"
-            )
         if len(set(self.replica_keys)) != len(self.replica_keys):
             raise ValueError("replica_keys contains a key twice")
 
@@ -296,6 +292,8 @@ def verify_manifest(signed_manifest: SignedManifest, owner_key: PublicKey) -> Ru
         raise VerificationError(
             f"manifest has owner key {manifest.owner_key.hex()}, expected {owner_key.hex()}"
         )
+    if manifest.aggregator_count > MAX_NODES_PER_ROLE:
+        raise VerificationError(f"manifest has an aggregator index of {MAX_NODES_PER_ROLE} or more")
     run_id = compute_run_id(manifest)
     verify_signature(run_id, signed_manifest, owner_key)
     return Run(run_id, signed_manifest)

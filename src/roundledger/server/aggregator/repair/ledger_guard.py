@@ -17,6 +17,7 @@ from roundledger.server.problems import ProblemRegistry
 # A node starts after this long without the archive, and repeats the check meanwhile.
 ARCHIVE_TIMEOUT_MS = 2_000
 ARCHIVE_RETRY_DELAY_MS = 500
+MAX_ARCHIVE_TIMEOUT_MS = 30_000
 
 
 class LedgerContradictionError(VerificationError):
@@ -55,11 +56,17 @@ class LedgerGuard:
         self._problems.clear_problem("ledger_contradiction", subject=store.stripe.directory)
 
     async def repeat_archive_check(self) -> None:
-        """Return once the archive has answered the question of `check_history`."""
+        """Return once the archive has answered the question of `check_history`.
+
+        A request from before the archive's return can hang, so each attempt has a timeout.
+        """
+        timeout_ms = ARCHIVE_TIMEOUT_MS
         while self._unchecked_round:
             await asyncio.sleep(ARCHIVE_RETRY_DELAY_MS / 1000)
-            with suppress(RequestError, VerificationError):
-                await self._check_archive()
+            with suppress(TimeoutError, RequestError, VerificationError):
+                async with asyncio.timeout(timeout_ms / 1000):
+                    await self._check_archive()
+            timeout_ms = min(MAX_ARCHIVE_TIMEOUT_MS, timeout_ms + ARCHIVE_RETRY_DELAY_MS)
 
     async def _check_archive(self) -> None:
         archive, number = self._store.archive, self._unchecked_round
