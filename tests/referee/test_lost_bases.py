@@ -1,7 +1,5 @@
 """A group loses every disk while audits and checks rest on a commit that holds a fake."""
 
-import asyncio
-
 import pytest
 
 from roundledger.harness.behaviors import CorruptOperation
@@ -17,7 +15,7 @@ from tests.client.scenarios import (
     create_cluster,
     start_auditors,
 )
-from tests.simulation.loop import CURRENT_PROCESS
+from tests.simulation.loop import CURRENT_PROCESS, wait_until
 from tests.simulation.test_group_loss import HOST_COUNT, wipe_aggregators
 from tests.support.convictions import get_convictions
 
@@ -72,9 +70,11 @@ def test_run_continues_without_the_audits_on_a_lost_base(tmp_path, policy_type):
 
 def test_member_that_does_not_answer_may_have_the_base(monkeypatch):
     cluster, get_delta = create_audited_cluster(PolicyV2, 3), DownloadHandler.get_delta
+    probes = []
 
     async def answer_unless_probed(service, request):
         if request.max_bytes == 1 and CURRENT_PROCESS.get().name == "aggregator-2":
+            probes.append(request)
             raise UnavailableError("the disk is slow")
         return await get_delta(service, request)
 
@@ -82,7 +82,7 @@ def test_member_that_does_not_answer_may_have_the_base(monkeypatch):
 
     async def run_scenario():
         await lose_base(cluster)
-        await asyncio.sleep(15 * ROUND_MS / 1000)
+        await wait_until(lambda: len(probes) > 1, interval_ms=ROUND_MS // 2)
         assert not cluster.observer.state.variations
 
     cluster.loop.run(run_scenario())
