@@ -2,7 +2,9 @@
 
 import asyncio
 import dataclasses
+from itertools import combinations
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,7 +21,13 @@ from roundledger.protocol.api.fingerprints import (
 )
 from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.groups import GroupPlan, PlaceStripes
+from roundledger.protocol.groups import (
+    GroupPlan,
+    Move,
+    PlaceStripes,
+    StripeGroup,
+    format_aggregator_names,
+)
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import (
     NotFoundError,
@@ -30,6 +38,7 @@ from roundledger.protocol.replies import (
 from roundledger.protocol.rpc import Priority, call_priority
 from roundledger.protocol.rules import VERSION_1
 from roundledger.server.aggregator.node import Aggregator
+from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.serve.dataset import DatasetService
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.storage.disk import StorageError
@@ -352,3 +361,42 @@ async def test_the_hashes_of_excluded_data_move_with_stripe_0():
     read = ReadFingerprintsRequest(sign(run_id, FingerprintsRead()))
     for index in 3, 4, 5:
         assert (await cluster.call(index, READ_FINGERPRINTS, read)).digests == (sealed.body.digest,)
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_a_move_ends_although_its_source_and_its_first_target_are_dead(has_archive):
+    cluster = await start_move(archive=create_archive() if has_archive else None)
+    cluster.crash_node(0)
+    cluster.place_stripes((3, 1, 2))
+    await cluster.advance_move()
+    cluster.crash_node(3)
+    cluster.add_aggregator()
+    cluster.place_stripes((4, 1, 2))
+    await cluster.finish_moves()
+    await cluster.check_all_rounds(4)
+
+
+@run_simulated
+async def test_a_dead_member_of_a_group_of_two_is_replaced():
+    cluster = await start_move(stripe_groups=((0, 1),))
+    cluster.crash_node(0)
+    cluster.place_stripes((2, 1))
+    await cluster.finish_moves()
+    await cluster.check_all_rounds(2)
+
+
+@pytest.mark.parametrize("size", range(1, 6))
+def test_answers_are_conclusive_exactly_if_they_meet_each_quorum_of_each_former_group(size):
+    members, leaving_indexes, own_index = tuple(range(size)), (7, 8), 9
+    group = StripeGroup(members, members, Move(1, 0, own_index, leaving_indexes, 0))
+    context = SimpleNamespace(transport=None, is_receiving=None, node_index=own_index)
+    peers = PeerGroup(context, SimpleNamespace(state=SimpleNamespace(groups=[group])), 0, 1)
+    quorums = [
+        set(format_aggregator_names(quorum))
+        for index in (0, *leaving_indexes)
+        for quorum in combinations((index, *members[1:]), size // 2 + 1)
+    ]
+    for count in range(size + 3):
+        for names in combinations(peers.peer_names, count):
+            assert peers.is_conclusive(names) == all(item.intersection(names) for item in quorums)

@@ -76,8 +76,16 @@ class PeerGroup:
 
     def is_conclusive(self, answered_names: Collection[str]) -> bool:
         """Return whether this node and these peers include one of every quorum that may count."""
-        silent_count = sum(name not in answered_names for name in self.peer_names)
-        return silent_count <= len(self.group.member_indexes) - self.majority
+        silent_names, members = set(self.peer_names).difference(answered_names), self.member_names
+        if (move := self.group.move) is None:
+            # A group of even size needs one more answer, in case this node has lost its disk.
+            return len(silent_names) <= len(members) - self.majority
+        # Each former group had one of `leaving_indexes` at the move's position.
+        alternatives = members.pop(move.position), *format_aggregator_names(move.leaving_indexes)
+        return all(
+            len(silent_names.intersection([name, *members])) < self.majority
+            for name in alternatives
+        )
 
     def require_conclusive(self, answered_names: Collection[str]) -> None:
         if not self.is_conclusive(answered_names):
