@@ -46,7 +46,11 @@ def drain_aggregators(
 def _move_stripes(directory: Path, drained_names: list[str], wait: bool, as_json: bool) -> None:
     from roundledger.owner.ordering.signing import Owner
     from roundledger.owner.servers.nodes import synchronize_nodes
-    from roundledger.owner.servers.stripe_moves import order_moves, wait_for_moves
+    from roundledger.owner.servers.stripe_moves import (
+        confirm_placement,
+        order_moves,
+        wait_for_moves,
+    )
     from roundledger.protocol.groups import format_aggregator_names
 
     prepare_signing(owner := Owner(directory), None)
@@ -62,10 +66,13 @@ def _move_stripes(directory: Path, drained_names: list[str], wait: bool, as_json
         await synchronize_nodes(session, owner.directory)
         moves = await order_moves(session, owner, drained_names)
         print_notes(*(f"{i} is not active, so it gets no copy." for i in moves.inactive_names))
+        if names := ", ".join(moves.refilled_names):
+            print_notes(f"This undoes the drain of {names}: no other aggregator can take a copy.")
         if moves.move_count:
             print_notes(f"Copies to move: {moves.move_count}. They continue if this command ends.")
         if wait:
             await wait_for_moves(session, print_progress)
+            return moves._replace(groups=await confirm_placement(session, owner, drained_names))
         return moves
 
     moves = query_cluster(owner.directory, run_moves)
