@@ -28,5 +28,15 @@ A string that changes in place keeps its cached hash. The check of the prefixes 
 
 **Cost.** Verifying a replica's constants takes 44 µs, of which 17 µs are for 50 prefixes. A lookup of a prefix is no slower than before.
 A plan with draws waits for one round trip and for one follower's check, and each follower spends what the leader's check costs.
+These figures are from `benchmarks.round_overhead --hosts 600 --client-processes 4`, with about 7 such plans per round, on 29 cores that had a load average of about 60:
+
+| Measure | Result |
+|---|---|
+| A follower's CPU time per check | 1.7 ms in the median, 8.1 ms at most |
+| The planner's wait per plan | 19 ms in the median, 82 ms at the 90th percentile |
+| Median round without the check, three runs | 1.26, 0.89 and 1.00 s |
+| With it, alternately | 1.11, 1.08 and 0.67 s |
+
+The noise hides the difference. No idle machine and no larger fleet was measured.
 
 **Tests.** `tests/replica/test_shared_values.py`.

@@ -7,6 +7,6 @@
 **Fix.** A worker derives the run id from its manifest. The referee verifies its constants after each trial, and every follower does so before each proposal.
 The other shared inputs need nothing: weights and data are rehashed, the slot is under the executor's signature, and amendments are compared with a replica's.
 
-**Cost.** Under 50 µs per trial and per proposal.
+**Cost.** One check of the constants per trial and per proposal. A replica's, which has more of them, takes 44 µs.
 
 **Test.** `test_run_id_that_both_executions_share_convicts_no_honest_host` in `tests/referee/test_shared_values.py`.
