@@ -16,6 +16,7 @@ from roundledger.owner.ordering.signing import Owner, read_order_file
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses
+from roundledger.server.ledger_identity.markers import write_stamp
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.segment import SegmentFile
@@ -119,6 +120,8 @@ def test_replay_refuses_an_export(root, name):
 
 
 def test_export_does_not_repair_a_later_export(root, key_option):
+    for path in root.glob("run/nodes/replica-*/data"):
+        write_stamp(FileDisk(path))  # Replicas on copies sign nothing.
     with start_cluster(root / "run") as cluster:
         arguments = ("export", root / "export", "--url", cluster["node_urls"]["replica-0"])
         for name in ("ledger/000000000001.bin", "manifest.bin"):
