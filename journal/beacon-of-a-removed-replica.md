@@ -10,6 +10,8 @@ Its holder knew all later draws, until the owner ran `amend beacon` and restarte
 After the removal, `servers remove` writes a new chain into the remaining replicas' directories, and posts it to each of them, signed by the owner. A replica syncs the file before it
 answers, and uses it without a restart. Once a majority of the voters has answered under its own index, the command orders `ReplaceBeacon`. With fewer it fails, and says that the chain is still exposed.
 
+The first version wrote to `keys/`, which the documented systemd unit mounts read-only, so the command could never have ended there. The file is now beside that directory.
+
 A repeated command orders a chain only if none follows the last removal in the ledger. Otherwise it delivers that chain again, for a replica that was down. Such a replica shows
 `key_missing` and cannot lead meanwhile.
 

@@ -18,7 +18,7 @@ To the nodes, a snapshot equals a power cut. Two outside parties know better, an
   starts and keeps asking. Each attempt has a timeout: without one, a request that hung since before the archive's return outlasted the wait below.
 - An aggregator that finds such a round reports nothing, so no round commits or becomes final. It still serves reads, because `restore` takes weights from such nodes.
 - Until an aggregator with an archive has passed that check, its anchor does not verify the ledger. After a cold start, the ledger therefore takes no order, not even `continue`.
-- A replica finalizes nothing for one round length of ledger time after it first serves, and for at least 5 s. The first start of a run is exempt.
+- A replica finalizes nothing for one round length of ledger time after it first serves, but for 5 to 25 s. A running volunteer is back by then, and the first version, without the upper limit, made rounds of 240 s wait that long. The first start of a run is exempt.
 
 | Rejected option | Reason |
 |---|---|

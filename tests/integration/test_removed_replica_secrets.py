@@ -61,6 +61,8 @@ def test_removed_replica_predicts_no_later_draw(tmp_path):
         assert result.returncode == 0 and "replica-4 lacks the new beacon chain" in result.stderr
         [commitment] = asyncio.run(fetch_commitments(owner))
         assert list_holders(commitment) == ["replica-1", "replica-2", "replica-3"]
+        # The documented unit mounts keys/ read-only.
+        assert len(list(servers.glob("replica-1/keys/beacon-*"))) == 1
         wait_for_next_final_round(path)
         start_node("replica-4")
         wait_for_status(path, lambda status: "key_missing" in str(status))

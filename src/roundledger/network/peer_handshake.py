@@ -18,7 +18,11 @@ from roundledger.protocol.signatures import (
     Statement,
     verify_signature,
 )
-from roundledger.protocol.versions import PROTOCOL_VERSION, describe_protocol_mismatch
+from roundledger.protocol.versions import (
+    PEER_PROTOCOL_RELEASE,
+    PEER_PROTOCOL_VERSION,
+    describe_protocol_mismatch,
+)
 
 
 @dataclass(frozen=True)
@@ -56,7 +60,9 @@ class Handshake:
     def __init__(self, identity: PeerIdentity, expected_name: str | None) -> None:
         self._identity = identity
         self._expected_name = expected_name
-        self._hello = Hello(PROTOCOL_VERSION, identity.node_name, secrets.token_bytes(DIGEST_BYTES))
+        self._hello = Hello(
+            PEER_PROTOCOL_VERSION, identity.node_name, secrets.token_bytes(DIGEST_BYTES)
+        )
         self._peer_hello: Hello | None = None
 
     @property
@@ -80,9 +86,15 @@ class Handshake:
         return None
 
     def _check_hello(self, hello: Hello) -> Hello:
-        if hello.protocol_version != PROTOCOL_VERSION:
+        if hello.protocol_version != PEER_PROTOCOL_VERSION:
             raise VerificationError(
-                describe_protocol_mismatch("this node", "the peer", hello.protocol_version)
+                describe_protocol_mismatch(
+                    "this node",
+                    "the peer",
+                    hello.protocol_version,
+                    PEER_PROTOCOL_VERSION,
+                    PEER_PROTOCOL_RELEASE,
+                )
             )
         if hello.node_name not in self._identity.peer_keys:
             raise VerificationError(f"peer {hello.node_name!r} is not a node of this cluster")

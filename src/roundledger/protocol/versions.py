@@ -15,6 +15,9 @@ PROTOCOL_VERSION = 3
 # The first release with that version, and the version of the releases that name none over HTTP.
 PROTOCOL_RELEASE = "0.4.0"
 UNNAMED_PROTOCOL_VERSION = 2
+# Of the messages between nodes, and the first release with it. It was 3 in release 0.4.0.
+PEER_PROTOCOL_VERSION = 4
+PEER_PROTOCOL_RELEASE = "0.5.0"
 
 
 class FormatVersionError(ConfigurationError):
@@ -33,14 +36,20 @@ class _VersionedMap(msgspec.Struct):
     format_version: int
 
 
-def describe_protocol_mismatch(own_name: str, other_name: str, other_version: int) -> str:
+def describe_protocol_mismatch(
+    own_name: str,
+    other_name: str,
+    other_version: int,
+    own_version: int = PROTOCOL_VERSION,
+    release: str = PROTOCOL_RELEASE,
+) -> str:
     """Say which of two programs to upgrade."""
-    advice = f"upgrade {other_name} to roundledger {PROTOCOL_RELEASE} and start it again"
-    if other_version > PROTOCOL_VERSION:
+    advice = f"upgrade {other_name} to roundledger {release} and start it again"
+    if other_version > own_version:
         advice = f"upgrade {own_name} to the release of {other_name}"
     return (
         f"{other_name} has protocol_version={other_version}, and {own_name} has "
-        f"{PROTOCOL_VERSION}; {advice}"
+        f"{own_version}; {advice}"
     )
 
 

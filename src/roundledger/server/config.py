@@ -177,15 +177,17 @@ class NodeDirectory:
         name = f"signing-{SigningKey(seed).public_key.hex()[:16]}.key"
         write_key_file(self.path / "keys" / name, seed)
 
-    def add_beacon(self, beacon: BeaconChain) -> None:
-        path = self.path / "keys" / f"beacon-{beacon.commitment.hex()[:16]}.key"
+    def add_beacon(self, beacon: BeaconChain, *, is_delivered: bool = False) -> None:
+        """A running node stores a delivered chain beside `keys/`, which it may not write to."""
+        directory = self.path if is_delivered else self.path / "keys"
+        path = directory / f"beacon-{beacon.commitment.hex()[:16]}.key"
         write_record_file(path, "beacon", beacon, is_secret=True)
 
     def read_replica_keys(self) -> list[SigningKey]:
         return [SigningKey(read_key_file(path)) for path in self._find_key_files("signing")]
 
     def read_beacons(self) -> list[BeaconChain]:
-        paths = self._find_key_files("beacon")
+        paths = self._find_key_files("beacon") + sorted(self.path.glob("beacon-*.key"))
         return [read_record_file(path, "beacon", BeaconChain, is_secret=True) for path in paths]
 
     def _find_key_files(self, kind: str) -> list[Path]:

@@ -4,6 +4,7 @@ Each role imports its own modules, so that it loads only its own kernels.
 """
 
 from dataclasses import replace
+from functools import partial
 from itertools import islice
 from typing import TYPE_CHECKING
 
@@ -64,7 +65,8 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             )
             context = replace(context, initial_orders=directory.read_initial_orders(context.run))
             replica = Replica(context, config.settings.replica, keys, beacons)
-            delivery = BeaconDeliveryService(context, beacons, directory.add_beacon)
+            store_beacon = partial(directory.add_beacon, is_delivered=True)
+            delivery = BeaconDeliveryService(context, beacons, store_beacon)
             delivery.bind_endpoints(replica.service)
             return replica
         case NodeRole.AGGREGATOR:

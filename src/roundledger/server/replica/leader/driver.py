@@ -54,6 +54,8 @@ MIN_SHEDDING_HOST_COUNT = 1_000
 MAX_COMMIT_DELAY_MS = 1_000
 # It exceeds a client's longest backoff, and the time in which it then presents its certificate.
 MIN_FINALITY_DELAY_MS = 5_000
+# A request that was lost without a reset holds its client for 20 s more.
+MAX_FINALITY_DELAY_MS = 25_000
 
 logger = logging.getLogger(__name__)
 
@@ -114,7 +116,7 @@ class Leader:
         """
         if self._min_finality_ms is None:
             state = self._applier.state
-            delay_ms = max(MIN_FINALITY_DELAY_MS, state.policy.round_ms)
+            delay_ms = min(max(MIN_FINALITY_DELAY_MS, state.policy.round_ms), MAX_FINALITY_DELAY_MS)
             self._min_finality_ms = 0 if self._log.has_begun_ledger else state.time_ms + delay_ms
         return self._min_finality_ms
 
