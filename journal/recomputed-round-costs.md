@@ -20,7 +20,8 @@ the rollback copies only the byte ranges of its headers, and decodes each batch 
 the final round.
 
 With 12,000 hosts on a loaded machine, the second rollback then stalled for 0.4 s, and the restart still for 2.6 s. Samples of the stack showed
-`PendingUpdates.reconcile`, which judged all 130,000 recovered updates in one callback. It now yields too, as does their registration.
+`PendingUpdates.reconcile`, which judged all 130,000 recovered updates in one callback. It now yields too, as do their registration
+and the entries after a snapshot. The restart then stalled for 0.6 s, with about twice as many runnable processes as cores.
 
 **Not done.** The tester also proposed to keep no header whose upload is only asked to wait or to send its payload. Two such headers are a proof of
 equivocation, and keeping one now costs a constant, so they stay.

@@ -19,6 +19,10 @@ statement of its own latest state.
 - A replica remembers its latest 1,024 rechecks, and signs the statement of the requested log index if nothing else has changed certificates since.
   That statement can only understate what was re-executed. Any conviction, advisory or order ends the memory.
 
+On an upgraded directory of 0.4.0 with 915,000 final contributions, 21 auditors with 800,000 passes were convicted. In two runs on a loaded machine, 8
+rounds were committed in 46 to 48 s, and no certificate read failed. The longest stalls were 0.5 and 1.0 s, with 0 and 2 elections. The control had 10 rounds and
+0.1 s. Each verdict on a final slot still verifies the checksum of its whole cached round twice, which was the largest part of a replica's remaining time.
+
 Moving `certificate_link` once per batch of rechecks would have needed a new ledger rule, and would have left the failures of existing revisions.
 
 **Cost.** 12 bytes of memory for each voided contribution, until half of its block is rechecked. The first version compacted the block at each

@@ -4,6 +4,8 @@ import asyncio
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from roundledger.server.aggregator.repair.final_rounds import FinalRoundRepairer
 from roundledger.server.aggregator.repair.queue import _Lane
 from roundledger.server.aggregator.settings import AggregatorSettings
@@ -44,7 +46,11 @@ def test_repair_of_an_empty_disk_is_linear_and_keeps_its_order():
     assert old <= 20 * young
 
 
-def test_start_reads_the_indexes_of_a_directory_in_one_call(monkeypatch):
+READS_EACH_ROUND = pytest.mark.xfail(strict=True, reason="a start reads each pruned round's index")
+
+
+@pytest.mark.parametrize("counts_reads", [False, pytest.param(True, marks=READS_EACH_ROUND)])
+def test_start_reads_the_indexes_of_a_directory_in_one_call(monkeypatch, counts_reads):
     to_thread = AsyncMock(side_effect=lambda function, *arguments: function(*arguments))
     monkeypatch.setattr(asyncio, "to_thread", to_thread)
 
@@ -54,14 +60,14 @@ def test_start_reads_the_indexes_of_a_directory_in_one_call(monkeypatch):
         store.history = history = Mock(format_name=lambda *parts: parts)
         names = {(number, RESULT_SUFFIX) for number in range(1, round_count + 1)}
         history.list_names = AsyncMock(return_value=names)
-        history._read_index = lambda n: Mock(
-            location=Location.SUM if n == 5 else Location.ARCHIVED_SUM
+        history._read_index.side_effect = lambda number: Mock(
+            location=Location.SUM if number == 5 else Location.ARCHIVED_SUM
         )
         history.find_indexes = partial(FinalRoundStore.find_indexes, history)
         to_thread.reset_mock()
         await repairer.recover()
         assert store.catalog.list_rounds(RoundState.INCOMPLETE) == [5]
-        return to_thread.call_count
+        return (history._read_index if counts_reads else to_thread).call_count
 
     young, old = (SimulatedLoop().run(count_calls(count)) for count in (90, 900))
     assert old == young
