@@ -13,6 +13,10 @@
 
 `join` and `audit` now also run the servers' periodic collection, for cycles that nobody has found yet.
 
+**Measured** on a busy machine, one run each. At 128 tokens per step, the peak in four rounds was 3.61 GiB; the stated need is now about 3.7. A displaced dispute peaked at 2.83 GiB
+with a limit of 3.48, against 4.30 and 3.36 in release 0.4.0. At 4,096 tokens only the self-test and one round finished, with 6.66 GiB of a stated 7.51.
+One arena left a small Llama's CPU time on four threads at 2.20 to 2.27 s, against 2.22 to 2.24, in three alternating runs.
+
 **Wrong guess.** Clearing the frames of the failed step seemed enough: a test that fails 24 allocations of a real step found no live tensor. On real processes the retries still failed.
 The frames above the engine held the base weights, so the next round could not advance them in place.
 
