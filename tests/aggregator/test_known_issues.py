@@ -1,4 +1,4 @@
-"""Losses and gaps for which no fix is known. The README lists them."""
+"""Open bugs and limits of the storage. Each test asserts what the product lacks."""
 
 import asyncio
 from contextlib import suppress
@@ -18,17 +18,31 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
+from roundledger.server.aggregator.serve import unordered_datasets
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.dataset import count_chunks, hash_chunk
+from tests.aggregator import test_memory_budget
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.aggregator.test_equivocation import CHEATER, send_future_headers
+from tests.aggregator.test_memory_budget import MAX_ARRAY_COUNT, STRIPE_PARAMETERS
+from tests.aggregator.test_step_in_place import get_member, run_derived_rounds
 from tests.client.scenarios import (
     build_decoder_recipe,
     create_cluster,
     start_auditors,
     wait_for_completion,
 )
+from tests.referee.test_added_data import (
+    ADDITION,
+    create_decoder_cluster,
+    read_shard_files,
+    submit_order,
+)
+from tests.simulation.added_data import store_dataset
+from tests.support.known_issues import check_precondition, expect_failure
+
+peak_counts = test_memory_budget.peak_counts
 
 
 async def check_replay_inputs(cluster):
@@ -124,3 +138,35 @@ def test_a_lost_group_rebuilds_a_round_that_read_removed_data():
         )
 
     cluster.loop.run(run_scenario())
+
+
+@expect_failure("the leader does not ask the aggregators for the shards")
+def test_no_dataset_is_added_after_the_lease_of_its_shards_has_expired(monkeypatch):
+    monkeypatch.setattr(unordered_datasets, "LEASE_MS", lease_ms := 24_000)
+    cluster = create_decoder_cluster()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await store_dataset(cluster, 1)
+        await asyncio.sleep(1.2 * lease_ms / 1000)
+        check_precondition(not any(read_shard_files(cluster)), "the shards are deleted")
+        with suppress(InvalidRequestError):
+            await submit_order(cluster, 1, ADDITION)
+        await asyncio.sleep(1)
+        assert not cluster.observer.state.training_amendments
+
+    cluster.loop.run(run_scenario())
+
+
+@expect_failure("a step copies the weights that a reader still holds, without a lease")
+@run_simulated
+async def test_slow_readers_keep_an_aggregator_within_its_budget(peak_counts):
+    groups = ((0, 1, 2), (0, 1, 2))
+    cluster = await Cluster(12, 2 * STRIPE_PARAMETERS, groups, cache_bytes=1).start()
+    unsent_replies = []
+    for round_number in range(1, 6):
+        await run_derived_rounds(cluster, 1)
+        digest = cluster.state.head_commit.results[0].weights
+        request = ObjectRead(0, round_number, digest)
+        unsent_replies.append(await get_member(cluster).downloads.get_weights(request))
+    assert max(peak_counts.values()) <= MAX_ARRAY_COUNT
