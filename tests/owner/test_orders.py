@@ -1,6 +1,7 @@
 """Orders and the divergence pause, on a simulated cluster."""
 
 import asyncio
+from functools import cache
 from itertools import count
 
 import pytest
@@ -115,8 +116,11 @@ def test_withdrawn_rounds_are_refused_and_shown(tmp_path, policy_type):
 
 def test_diverged_run_pauses_until_the_owner_resumes_it(tmp_path, monkeypatch):
     losses = iter([2.0, 1.0, 1.3, 1.2, 1.3, float("nan")])
+    get_loss = cache(lambda weights_digest: next(losses, 5.0))
     monkeypatch.setattr(SyntheticProgram, "get_held_out_ranges", lambda _: [range(8)])
-    monkeypatch.setattr(SyntheticProgram, "compute_loss", lambda *_: next(losses, 5.0))
+    monkeypatch.setattr(
+        SyntheticProgram, "compute_loss", lambda _, weights, __: get_loss(weights.digest)
+    )
 
     async def play_scenario(cluster, submit_order):
         state = await cluster.wait_for_state(lambda state: state.is_paused)
