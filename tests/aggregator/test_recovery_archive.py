@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.repair import recovery_copies
 from roundledger.server.aggregator.store import recovery_archive
 from roundledger.server.aggregator.store.recovery_archive import RecoveryArchive
@@ -93,6 +93,19 @@ async def test_the_other_members_continue_for_a_dead_one():
     await run_rounds(cluster, 5)
     await asyncio.sleep(90)
     await check_recovery(cluster)
+
+
+@run_simulated
+async def test_a_refused_deletion_of_an_old_state_does_not_stop_the_copies_of_new_ones():
+    async def refuse_deletion(key):
+        raise UnavailableError(f"{key} is locked")
+
+    cluster = await Cluster(archive=create_archive()).start()
+    cluster.archive.delete_object = refuse_deletion
+    for _ in range(7 * WINDOW_ROUND_COUNT):
+        await run_rounds(cluster, 1)
+        await asyncio.sleep(20)
+    assert sum(key.endswith("/commit") for key in cluster.archive.objects) == 8
 
 
 @run_simulated

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from unittest.mock import patch
 
 import pytest
+from botocore.stub import Stubber
 from urllib3.exceptions import SSLError
 
 from roundledger.protocol.errors import ConfigurationError
@@ -92,6 +93,35 @@ async def record_requests():
 
     async with await asyncio.start_server(send_response, "127.0.0.1", 0) as server:
         yield server.sockets[0].getsockname()[1], heads
+
+
+def test_the_deletion_of_an_absent_object_succeeds(tmp_path):
+    async def delete_object():
+        async with record_requests() as (port, heads):
+            settings = ArchiveSettings(f"http://127.0.0.1:{port}", "bucket", "id", "secret")
+            await S3Archive(settings, tmp_path).delete_object("key")
+            return heads
+
+    write_file(tmp_path / "secret", b"secret", is_secret=True)
+    assert [head.split()[0] for head in asyncio.run(delete_object())] == ["delete"]
+
+
+@pytest.mark.parametrize("code", ["NoSuchVersion", "NoSuchKey", "NoSuchBucket"])
+def test_a_version_that_another_member_has_deleted_does_not_keep_the_others(tmp_path, code):
+    write_file(tmp_path / "secret", b"secret", is_secret=True)
+    archive = S3Archive(ArchiveSettings("http://127.0.0.1:1", "bucket", "id", "secret"), tmp_path)
+    versions = [{"Key": "key", "VersionId": name, "IsLatest": False} for name in "ab"]
+    with Stubber(archive._client) as stubber:
+        stubber.add_response("delete_object", {"DeleteMarker": True})
+        stubber.add_response("list_object_versions", {"Versions": versions})
+        stubber.add_client_error("delete_object", code, http_status_code=404)
+        if code == "NoSuchBucket":
+            with pytest.raises(UnavailableError, match=code):
+                asyncio.run(archive.delete_object("key"))
+        else:
+            stubber.add_response("delete_object", {})
+            asyncio.run(archive.delete_object("key"))
+        stubber.assert_no_pending_responses()
 
 
 def test_temporary_credentials_follow_their_file(tmp_path, monkeypatch):

@@ -250,8 +250,14 @@ class StateCopier:
         objects, index = self._objects, self._stripe.index
         if await objects.has_state(index, window):
             last_outdated = window - KEPT_WINDOW_COUNT
-            for outdated in range(max(0, last_outdated - SEARCHED_WINDOW_COUNT), last_outdated + 1):
-                await objects.delete_state(self._stripe, outdated)
+            first_outdated = max(0, last_outdated - SEARCHED_WINDOW_COUNT)
+            try:
+                for outdated in range(first_outdated, last_outdated + 1):
+                    await objects.delete_state(self._stripe, outdated)
+            except UnavailableError:
+                # Retries must not delay the next window's copy, which repeats the deletions.
+                if self._states.get_final_snapshot_round() // WINDOW_ROUND_COUNT == window:
+                    raise
             return False
         # After an outage, each earlier member first gets the time for the uploads of its process.
         stripe = self._stripe

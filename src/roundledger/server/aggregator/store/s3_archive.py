@@ -186,10 +186,7 @@ class S3Archive:
             raise UnavailableError(f"archive object {key} differs from what was just written")
 
     async def delete_object(self, key: str) -> None:
-        reply = await self._send_request(
-            key, lambda: self._client.delete_object(Bucket=self._bucket, Key=key)
-        )
-        if reply.get("DeleteMarker") and (
+        if await self._send_request(key, lambda: self._send_deletion(key)) and (
             refusal := await self._send_request(key, lambda: self._delete_versions(key))
         ):
             raise VersionsKeptError(
@@ -210,6 +207,16 @@ class S3Archive:
 
         return sorted(await self._send_request(prefix, list_pages))
 
+    def _send_deletion(self, key: str, **options: Any) -> bool:
+        """Return whether the store left a delete marker. Some answer 404 for an absent object."""
+        try:
+            reply = self._client.delete_object(Bucket=self._bucket, Key=key, **options)
+        except ClientError as error:
+            if error.response["Error"].get("Code") in ("NoSuchKey", "NoSuchVersion"):
+                return False
+            raise
+        return bool(reply.get("DeleteMarker"))
+
     def _delete_versions(self, key: str) -> str | None:
         """Return the code with which the store refuses that, if it does.
 
@@ -223,8 +230,7 @@ class S3Archive:
             # A current version is a write that followed this deletion.
             for item in (*(item for item in versions if not item["IsLatest"]), *markers):
                 if item["Key"] == key:
-                    version_id = item["VersionId"]
-                    self._client.delete_object(Bucket=self._bucket, Key=key, VersionId=version_id)
+                    self._send_deletion(key, VersionId=item["VersionId"])
         except ClientError as error:
             if _get_status(error) not in _REFUSAL_STATUSES:
                 raise
