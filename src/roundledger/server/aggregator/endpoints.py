@@ -10,6 +10,7 @@ from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import Endpoint
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Siblings
+from roundledger.server.aggregator.store.round_inventory import RoundInventory
 from roundledger.training.screens import StripeStatistics
 
 
@@ -47,6 +48,11 @@ class FetchReply(BulkMessage, frozen=True):
 class IndexRequest(Message, frozen=True):
     stripe_index: Unsigned
     round_number: PositiveRoundField
+
+
+class InventoryReply(CheckedMessage, frozen=True):
+    # None if the receiver knows of no loss in the round.
+    inventory: RoundInventory | None
 
 
 class ParityRequest(Message, frozen=True):
@@ -107,6 +113,9 @@ FETCH_OBJECT = Endpoint(
 )
 FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
+)
+FETCH_INVENTORY = Endpoint(
+    "fetch_inventory", IndexRequest, InventoryReply, "What is left of an incomplete final round."
 )
 FETCH_PARITY = Endpoint(
     "fetch_parity", ParityRequest, ParityReply, "The XOR of the updates of an archived round."

@@ -279,6 +279,7 @@ class GroupMember:
         if (move := self.peers.own_move) is None:
             return None
         numbers, last_round = self.maintenance.list_incomplete_rounds(), move.required_round
+        is_lost = self.maintenance.shared_losses.is_confirmed
         unlisted_count = max(0, last_round - self.store.catalog.listed_round)
         round_bytes = self.stripe.count_round_bytes(len(self.store.ledger.state.active_hosts))
         parts = {
@@ -290,7 +291,8 @@ class GroupMember:
         }
         return MoveProgress(
             MoveId(log_index=move.log_index, stripe_index=self.stripe.index),
-            unlisted_count + sum(number <= last_round for number in numbers),
+            unlisted_count
+            + sum(number <= last_round and not is_lost(number) for number in numbers),
             next((name for name, is_present in parts.items() if not is_present), ""),
         )
 

@@ -225,6 +225,7 @@ class Aggregator:
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).group.get_updates(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))
         bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).group.get_index(r))
+        bind(endpoints.FETCH_INVENTORY, lambda r: member(r.stripe_index).group.get_inventory(r))
         bind(endpoints.FETCH_PARITY, lambda r: member(r.stripe_index).group.get_parity(r))
         bind(endpoints.FETCH_BACKUP, lambda r: member(r.stripe_index).group.get_backup(r))
         bind(endpoints.PIN_FINAL_STATE, lambda r: member(r.stripe_index).group.pin_final_state(r))

@@ -201,10 +201,11 @@ class _Compaction:
         if len(payloads) < len(indexes) and (index := await self._find_unadopted_index()):
             with suppress(UnavailableError):
                 await self._read_missing(index, indexes, payloads)
-        if self._store.archive and self._store.ledger.state.removal:
+        is_irreparable = self._store.catalog.is_irreparable(self._commit.round_number)
+        if is_irreparable or (self._store.archive and self._store.ledger.state.removal):
             await self._read_kept_updates(indexes, payloads)
         # Re-execution comes first, because it checks each update and convicts a fake's executor.
-        if self._store.catalog.is_irreparable(self._commit.round_number):
+        if is_irreparable:
             await self._read_backup(indexes, payloads)
         if outage and len(payloads) < len(indexes):
             if isinstance(outage, BackoffError):

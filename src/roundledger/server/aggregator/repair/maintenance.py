@@ -33,6 +33,7 @@ from roundledger.server.aggregator.repair.pruner import Pruner
 from roundledger.server.aggregator.repair.queue import Repair, RepairPriority, RepairQueue
 from roundledger.server.aggregator.repair.recovery_copies import LedgerCopier, StateCopier
 from roundledger.server.aggregator.repair.scrubber import Medium, Scrubber
+from roundledger.server.aggregator.repair.shared_losses import SharedLossChecker
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
 from roundledger.server.aggregator.store.catalog import RoundState, RoundTask
@@ -75,9 +76,11 @@ class Maintenance:
             store, peers, self.final_rounds, deriver, restorer, parts.context.problems
         )
         self._removed_data = RemovedDataKeeper(store, peers)
+        self.shared_losses = SharedLossChecker(store, peers, self.final_rounds)
         self._repairs = [
             self.final_rounds.repair,
             self._lost_rounds.repair,
+            self.shared_losses.repair,
             AbandonedCommitRepairer(store, peers, deriver, restorer).repair,
         ]
         checks = DiskChecks(store, parts.states, parts.weights, parts.pacer)

@@ -15,6 +15,7 @@ from roundledger.server.aggregator.endpoints import (
     FinalStateReply,
     FinalStateRequest,
     IndexRequest,
+    InventoryReply,
     ParityReply,
     ParityRequest,
 )
@@ -27,6 +28,7 @@ from roundledger.server.aggregator.serve.snapshot_pins import (
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Label, parse_record
+from roundledger.server.aggregator.store.round_inventory import read_inventory
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage.disk import DamagedRecordError, StorageError
@@ -79,6 +81,15 @@ class GroupHandler:
         if index := await self._store.history.find_index(request.round_number):
             return index
         raise NotFoundError(f"round {request.round_number} has no result file")
+
+    async def get_inventory(self, request: IndexRequest) -> InventoryReply:
+        store, number = self._store, request.round_number
+        # The lock keeps a repair from moving the parts between files meanwhile.
+        async with store.history.lock_round(number):
+            if not store.catalog.is_incomplete(number):
+                return InventoryReply(None)
+            commit = store.stripe.extract_commit(await store.ledger.fetch_commit(number))
+            return InventoryReply(await read_inventory(store, commit))
 
     async def get_parity(self, request: ParityRequest) -> ParityReply:
         history, number, index = self._store.history, request.round_number, request.update_index
