@@ -16,8 +16,11 @@ from roundledger.protocol.manifest import PolicyV2, Rederivation
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.exclusions import ChunkMap
-from roundledger.training.registry import load_program
+from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.sequential import SequentialRun
+from roundledger.verify.checkpoints.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.checkpoints.model_card import format_model_card, is_model_card
+from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.exporting.export import export_run
 from roundledger.verify.replaying.replay import replay_export
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
@@ -190,3 +193,24 @@ def test_auditors_that_ignore_the_amendment_cannot_pass_the_manifest_s_steps():
         )
 
     assert get_convictions(cluster.loop.run(run_scenario())).keys() == {0}
+
+
+def test_model_card_states_the_amended_steps_of_its_round():
+    cluster = create_decoder_cluster()
+
+    async def run_scenario():
+        await start_and_amend(cluster)
+        await wait_for_completion(cluster)
+        session = cluster.create_session("user")
+        return [await fetch_verified_certificate(session, cluster.run, number) for number in (2, 3)]
+
+    weights = build_initial_weights(load_program(cluster.run.manifest.recipe))
+    earlier, later = (
+        LoadedCheckpoint(cluster.run, 0, item.finalization.checkpoint, item, weights)
+        for item in cluster.loop.run(run_scenario())
+    )
+    assert "Amended" not in format_model_card(earlier)
+    card, row = format_model_card(later), "| Amended from round 3 on | `local_steps` is 5 |\n"
+    assert row in card and is_model_card(card, later)
+    assert not is_model_card(card.replace(row, row.replace("5", "6")), later)
+    assert is_model_card(card.replace(row, ""), later)  # As release 0.4.0 writes it.

@@ -118,7 +118,7 @@ def build_finalization(
     )
     orders, ancestors = (*list_key_replacements(state), *withdrawals), list_ancestor_statuses(state)
     training = select_training(state.training_amendments, commit.round_number)
-    additions = tuple(item for item in training if item.change.dataset)
+    additions = tuple(i for i in training if i.change.dataset or state.rules.certifies_step_changes)
     notices = CertifiedNotices(additions=additions, ancestors=ancestors, orders=orders)
     finalization = Finalization(
         round_number=commit.round_number,

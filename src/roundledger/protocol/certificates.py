@@ -87,7 +87,7 @@ class Finalization(Statement, frozen=True):
 
     @property
     def additions(self) -> Training:
-        """The amendments that added a dataset on which the checkpoint may have been trained."""
+        """The amendments of the training. Before revision 3, only those that added a dataset."""
         return self.orders.additions if isinstance(self.orders, CertifiedNotices) else ()
 
     @property

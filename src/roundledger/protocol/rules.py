@@ -72,6 +72,8 @@ class Rules:
     removes_in_parts: bool = False
     # No order shortens the challenge window with which a round has opened or committed.
     keeps_windows: bool = False
+    # A certificate lists the amendments of the local steps, besides the added datasets.
+    certifies_step_changes: bool = False
     # A final audit needs two passes, and the first one's signer is liable.
     repeats_final_audits: bool = False
     # A false challenge or an equivocation bans a key whose probation is pending.
@@ -125,4 +127,5 @@ REVISION_3 = replace(
     exhausts_pending_probations=True,
     repeats_final_audits=True,
     keeps_windows=True,
+    certifies_step_changes=True,
 )

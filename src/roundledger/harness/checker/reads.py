@@ -254,7 +254,10 @@ class ReadChecker:
             Check.CERTIFICATE,
             finalization,
             additions=tuple(
-                i for i in training if i.change.dataset and i.first_round <= round_number
+                item
+                for item in training
+                if item.first_round <= round_number
+                and (item.change.dataset or timeline.revision_3_index <= log_index)
             ),
             lineage_contribution_count=len(slots),
             advisories=tuple(item for item in advisories if item.slot.round_number <= round_number),

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from roundledger.protocol.added_data import MAX_WEIGHT_PPM
+from roundledger.protocol.amendments import LOCAL_STEPS
 from roundledger.protocol.certificates import AncestorStatus, Finalization
 from roundledger.protocol.history import Advisory
 from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
@@ -209,6 +210,9 @@ def is_model_card(text: str, loaded: LoadedCheckpoint) -> bool:
             cards.append(
                 cards[0].replace(f"- Held-out loss: {description}", f"- Held-out loss: {released}")
             )
+    # Releases up to 0.4.0 omit the amended steps.
+    rows = _format_rows(_describe_step_changes(loaded.get_certificate().finalization))
+    cards += [card.replace("".join(f"{row}\n" for row in rows), "") for card in cards]
     cards += [card.replace(_VERIFY_COMMAND, _FILE_VERIFY_COMMAND) for card in cards]
     # Line breaks and indentation have a meaning in YAML. Cards up to release 0.3.0 have none.
     metadata = _format_hub_metadata(loaded.run.manifest.recipe)
@@ -264,6 +268,23 @@ def _describe_additions(finalization: Finalization) -> dict[str, str]:
     }
 
 
+def _describe_step_changes(finalization: Finalization) -> dict[str, str]:
+    """Of the amendments with one first round, the last sets each value."""
+    values_by_round: dict[int, dict[str, int]] = {}
+    for item in finalization.additions:
+        for name in LOCAL_STEPS, "upper_step_factor":
+            if value := getattr(item.change, name):
+                values_by_round.setdefault(item.first_round, {})[name] = value
+    return {
+        f"Amended from round {number} on": ", ".join(f"`{i}` is {values[i]}" for i in values)
+        for number, values in values_by_round.items()
+    }
+
+
+def _format_rows(facts: dict[str, str]) -> list[str]:
+    return [f"| {name} | {value} |" for name, value in facts.items()]
+
+
 def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
     manifest = loaded.run.manifest
     recipe = manifest.recipe
@@ -280,6 +301,7 @@ def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
     }
     if loaded.certificate:
         facts |= _describe_additions(loaded.certificate.finalization)
+        facts |= _describe_step_changes(loaded.certificate.finalization)
     if recipe.base_model:
         facts["Base model"] = f"{_format_code(recipe.base_model)}, whose training no audit covers"
     if any(file.name == LICENSE_NAME for file in recipe.files):
@@ -294,7 +316,7 @@ def _format_body(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
         "",
         "| Field | Value |",
         "|---|---|",
-        *(f"| {name} | {value} |" for name, value in facts.items()),
+        *_format_rows(facts),
         "",
         "## Trust",
         "",
