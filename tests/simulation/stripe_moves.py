@@ -4,7 +4,7 @@ from functools import partial
 
 from roundledger.ledger.groups import holds_stripes
 from roundledger.owner.servers.stripe_plans import plan_balance, plan_drain
-from roundledger.protocol.groups import AdvanceMove, GroupPlan, PlaceStripes
+from roundledger.protocol.groups import AdvanceMove, GroupPlan, PlaceStripes, create_groups
 from roundledger.protocol.nodes import parse_node_name
 from roundledger.protocol.rpc import NodeRole
 from tests.simulation.checkers.backups import check_released_backups, watch_node_backups
@@ -36,7 +36,8 @@ async def _drain_aggregators(simulation, indexes):
     while len({*_list_live_indexes(simulation)} - {*indexes}) < len(_get_plan(simulation)[0]):
         await _add_aggregator(simulation)
     machines = {index: str(index) for index in _list_indexes(simulation.node_names)}
-    return plan_drain(_get_plan(simulation), machines, indexes, _list_live_indexes(simulation))
+    groups = create_groups(_get_plan(simulation))
+    return plan_drain(groups, machines, indexes, _list_live_indexes(simulation))
 
 
 async def _draw_plan(injector):
@@ -48,7 +49,7 @@ async def _draw_plan(injector):
     injector.record_fault(f"stripe_plan_{kind}")
     if kind == "balance":
         machines = {index: str(index) for index in _list_indexes(simulation.node_names)}
-        return plan_balance(groups, machines, targets)
+        return plan_balance(create_groups(groups), machines, targets)
     if kind == "arbitrary" and len(targets) >= len(groups[0]):
         return tuple(tuple(random.sample(targets, len(group))) for group in groups)
     initial_groups = simulation.run.manifest.stripe_groups
