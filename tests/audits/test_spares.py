@@ -49,8 +49,15 @@ def test_time_of_a_draw_does_not_tell_when_its_spare_is_assigned():
     assert first_count <= 2 and min(counts) >= 30 and first_count + sum(counts) == 200
 
 
-def test_auditor_that_withholds_its_pass_does_not_delay_the_spare():
-    script = create_script(revision=1, repeat_ppm=1)
+@pytest.fixture(params=[1, 3])
+def revision(request, monkeypatch):
+    """From revision 2 on, spares run only if the limit on repeats leaves passes unrepeated."""
+    monkeypatch.setattr("roundledger.planning.audits.repeats.compute_max_repeat_ppm", lambda *_: 0)
+    return request.param
+
+
+def test_auditor_that_withholds_its_pass_does_not_delay_the_spare(revision):
+    script = create_script(revision=revision, repeat_ppm=1)
     script.run_rounds()
     script.answer_audits()  # Which measures the auditors.
     script.open_round()
@@ -80,8 +87,8 @@ def lose_spares(script):
 
 
 @pytest.mark.parametrize("interrupt", [replace_leader, renew_beacon, lose_spares])
-def test_every_contribution_with_one_pass_gets_an_answered_spare(interrupt):
-    script = create_script(host_count=2, revision=1, repeat_ppm=1)
+def test_every_contribution_with_one_pass_gets_an_answered_spare(interrupt, revision):
+    script = create_script(host_count=2, revision=revision, repeat_ppm=1)
     for _ in range(2):
         script.run_rounds()
         script.answer_audits()

@@ -11,7 +11,13 @@ from roundledger.harness.processes import start_child
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH
 from roundledger.protocol.replies import RequestError
-from tests.support.commands import TIMEOUT_SECONDS, create_small_run, run_command, run_json
+from tests.support.commands import (
+    TIMEOUT_SECONDS,
+    create_small_run,
+    edit_run_file,
+    run_command,
+    run_json,
+)
 from tests.support.restores import imitate_volume_snapshot
 
 REPLICA_NAMES = "replica-0", "replica-1", "replica-2"
@@ -114,16 +120,19 @@ def test_run_continues_after_a_majority_of_a_group_followed_a_backup(
 
     async def follow_procedure(run, cluster):
         fork = await run.create_fork()
+        if not has_final_rounds:
+            # Only the fork has this window, so the referee follows it and finalizes nothing.
+            edit_run_file(tmp_path / "run", window_seconds=3_600)
+            await asyncio.to_thread(run_json, "amend", "timing", tmp_path / "run")
+        cluster.start_nodes("referee-0")
+        await cluster.wait_until_ready("referee-0")
         if has_final_rounds:
-            cluster.start_nodes("referee-0")
             await run.wait_for_status(lambda status: status.final_round >= fork.head_round)
+        else:
+            assert (await run.commit_rounds(1)).final_round == fork.final_round
         await run.save_directories("fork", REPLICA_NAMES)
         await run.restore_directories("latest", (*REPLICA_NAMES, "aggregator-2"))
-        await run.delete_anchors(RESTORED_AGGREGATOR_NAMES)
-        if has_final_rounds:
-            await run.delete_anchors(["referee-0"])
-        else:
-            cluster.start_nodes("referee-0")
+        await run.delete_anchors((*RESTORED_AGGREGATOR_NAMES, "referee-0"))
         for name in RESTORED_AGGREGATOR_NAMES if has_final_rounds else ():
             assert "backup" in await run.wait_for_problem(name, "ledger_contradiction")
         if is_fork_kept:

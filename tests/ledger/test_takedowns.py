@@ -23,6 +23,7 @@ from roundledger.protocol.takedowns import (
 )
 from roundledger.server.referee.cases import list_cases
 from tests.audits.script import AuditScript
+from tests.audits.test_presumptions import list_violations
 from tests.ledger.script import SIGNATURE, LedgerScript
 from tests.support.runs import build_test_run
 
@@ -145,6 +146,15 @@ def test_revision_3_takes_a_part_of_the_exclusions_without_added_digests(revisio
     assert not is_accepted((ChunkRange(0, 2),), 2) and not is_accepted((), 0)
     state.removal = REMOVAL
     assert not is_accepted((added,), 0)
+
+
+@pytest.mark.parametrize("revision", [2, 3])
+def test_checker_accepts_a_partial_removal_only_under_revision_3(monkeypatch, revision):
+    monkeypatch.setattr("roundledger.ledger.participants.check_removal", lambda *_: None)
+    (script := AuditScript(1, 1)).apply(ActivateRevision(revision))
+    script.apply_order(ExcludeData((ChunkRange(0, 2),), 3))
+    script.apply_order(REMOVAL)
+    assert ("order 2 is void" in list_violations(script, None)) == (revision == 2)
 
 
 def test_exclusions_may_reach_the_last_chunk_and_the_maximum_range_count():

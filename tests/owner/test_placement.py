@@ -3,6 +3,7 @@ from unittest.mock import Mock
 import pytest
 
 from roundledger.owner.setup.placement import (
+    MAX_IMBALANCE,
     choose_aggregator_count,
     choose_stripe_count,
     plan_placement,
@@ -31,6 +32,19 @@ def test_a_large_model_gets_several_processes_per_machine(
     hosts = [node.host for node in placement.nodes if node.name.startswith("aggregator")]
     assert len(hosts) == aggregator_count
     assert {len({hosts[index] for index in group}) for group in placement.stripe_groups} == {3}
+
+
+@pytest.mark.parametrize("machine_count", [5, 7, 12, 40])
+def test_default_groups_of_five_are_on_separate_and_evenly_loaded_machines(machine_count):
+    cluster = ClusterSettings(machines=tuple(f"m{i}.example.org" for i in range(machine_count)))
+    stripe_count = choose_stripe_count(cluster, parameter_count := 1_236_000_000, 1)
+    recipe = Mock(parameter_count=parameter_count, stripe_count=stripe_count)
+    placement = plan_placement(choose_aggregator_count(cluster, recipe), stripe_count)
+    hosts = [node.host for node in placement.nodes if node.name.startswith("aggregator")]
+    groups = [{hosts[index] for index in group} for group in placement.stripe_groups]
+    assert set(map(len, groups)) == {5}
+    max_copy_count = max(sum(host in group for group in groups) for host in cluster.machines)
+    assert max_copy_count <= MAX_IMBALANCE * 5 * stripe_count / machine_count
 
 
 @pytest.mark.parametrize(

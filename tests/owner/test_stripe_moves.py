@@ -48,7 +48,7 @@ def ledger(monkeypatch):
     run = SimpleNamespace(manifest=SimpleNamespace(stripe_groups=ledger.first_groups))
     owner = SimpleNamespace(run=run, key=SimpleNamespace(public_key=b""), directory=None)
     for name in "issue_actions", "fetch_orders", "fetch_groups":
-        monkeypatch.setattr(stripe_moves, name, getattr(ledger, name), raising=False)
+        monkeypatch.setattr(stripe_moves, name, getattr(ledger, name))
     monkeypatch.setattr(stripe_moves, "Reader", lambda session: ledger)
     monkeypatch.setattr(signing, "Owner", lambda directory: owner)
     monkeypatch.setattr(nodes, "synchronize_nodes", lambda *_: asyncio.sleep(0))

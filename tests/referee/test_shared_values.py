@@ -177,8 +177,6 @@ def test_one_wrong_evaluation_logs_no_loss(monkeypatch, wrong_process, factor):
         ).summary.loss_micronats
 
     monkeypatch.setattr(DecoderProgram, "compute_loss", compute_loss)
-    monkeypatch.setattr(
-        losses, "is_built_in", lambda _: wrong_process != "plugin_referee", raising=False
-    )
+    monkeypatch.setattr(losses, "is_built_in", lambda _: wrong_process != "plugin_referee")
     assert cluster.loop.run(fetch_loss()) == round(MILLION * loss)
     assert len(restarts) == (wrong_process == "referee" and factor != 1.005)

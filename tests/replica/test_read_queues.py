@@ -54,5 +54,5 @@ def test_read_passes_the_backlog_of_another_address(monkeypatch, backlog, endpoi
                 await task
         assert read_count < len(read_numbers) // 4
 
-    monkeypatch.setattr(history, "READ_BATCH_ROUNDS", 2, raising=False)
+    monkeypatch.setattr(history, "READ_BATCH_ROUNDS", 2)
     cluster.run_scenario(scenario)

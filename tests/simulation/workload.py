@@ -203,7 +203,8 @@ async def amend_audit_policy(injector):
     try:
         await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
     except InvalidRequestError as error:
-        if "a version 1 run would apply the weaker" not in str(error):
+        is_version_1 = injector.simulation.run.manifest.format_version == 1
+        if not (is_version_1 and "a version 1 run would apply the weaker" in str(error)):
             raise
 
 

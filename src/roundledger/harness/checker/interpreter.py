@@ -214,6 +214,7 @@ class LedgerInterpreter:
             last_opened_round,
             self._final_round,
             is_revised,
+            timeline.revision_3_index < log_index,
             self._timeline.invite_indexes,
         )
         if terms is None:

@@ -108,12 +108,15 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
     )
 
 
-def _is_removable(terms: RunTerms, chunks: RemovedChunks, final_round: int) -> bool:
+def _is_removable(
+    terms: RunTerms, chunks: RemovedChunks, final_round: int, removes_in_parts: bool
+) -> bool:
     """Only excluded chunks are erased, and only once every round that may read them is final."""
     excluded = merge_exclusions(terms.exclusions)
     earlier = terms.removal.chunks.ranges if terms.removal else ()
     return (
         bool(chunks.ranges)
+        and (removes_in_parts or chunks.ranges == excluded)
         and merge_ranges((*excluded, *chunks.ranges)) == excluded
         and merge_ranges((*earlier, *chunks.ranges)) == chunks.ranges
         and terms.exclusions[-1].first_round <= final_round + 1
@@ -144,6 +147,7 @@ def apply_order(
     last_opened_round: int,
     final_round: int,
     is_revised: bool,
+    removes_in_parts: bool,
     invite_indexes: Mapping[bytes, int],
 ) -> RunTerms | None:
     """Return None if the order has no effect."""
@@ -186,7 +190,9 @@ def apply_order(
         case orders.AmendTraining(change) if change != TrainingChange():
             amendment = TrainingAmendment(change=change, first_round=last_opened_round + 1)
             return replace(terms, training=(*terms.training, amendment))
-        case orders.RemoveData(chunks) as removal if _is_removable(terms, chunks, final_round):
+        case orders.RemoveData(chunks) as removal if _is_removable(
+            terms, chunks, final_round, removes_in_parts
+        ):
             return replace(terms, removal=removal)
         case orders.Pause():
             return replace(terms, is_paused=True)
