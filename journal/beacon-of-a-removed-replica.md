@@ -2,7 +2,7 @@
 
 ## Problem
 
-This was a known issue, which the developers had found by reading. A removed replica's directory holds the beacon chain, and every renewal derives from the same seed.
+This was a known issue, found by reading the code. A removed replica's directory holds the beacon chain, and every renewal derives from the same seed.
 Its holder knew all later draws, until the owner ran `amend beacon` and restarted each replica. `servers remove` only printed a note.
 
 ## Fix

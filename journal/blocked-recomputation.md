@@ -1,6 +1,6 @@
 # A recomputed round never sealed although an honest key could work
 
-**Found by** an independent test of earlier leads on real processes, by a model that had not written the code. In both cases the only working key was on probation.
+**Found by** an independent test of suspected bugs on real processes, by a model that had not written the code. In both cases the only working key was on probation.
 
 | Symptom | Cause | Fix |
 |---|---|---|

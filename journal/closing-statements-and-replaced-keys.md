@@ -1,6 +1,6 @@
 # A closing statement admitted checkpoints that only replaced keys certify
 
-**Found by** an independent test of earlier leads on real processes, by a model that had not written the code.
+**Found by** an independent test of suspected bugs on real processes, by a model that had not written the code.
 
 **How it showed.** The owner moved a run, replaced all three replicas' keys, trained on and retired it. The old machines went on with the old keys. `fetch --closing --round` from them, and
 `verify --closing` of the result, exited with 0 for other weights than the run's.

@@ -1,6 +1,6 @@
 # A successor did not know which of its data was erased
 
-**Found by** independent tests of backup and restore and of earlier testers' leads, by models that had not written the code.
+**Found by** independent tests of backup and restore and of suspected bugs, by models that had not written the code.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # `/v1/evidence` had no answer for some rollbacks
 
-**Found by** an independent test of earlier leads on real processes, by a model that had not written the code.
+**Found by** an independent test of suspected bugs on real processes, by a model that had not written the code.
 
 **How it showed.** A rollback that a [presumption](presumed-fakes.md) had caused gave 404, although the dashboard links each rollback to its evidence. The page of the earlier conviction requests that evidence too.
 

@@ -1,6 +1,6 @@
 # One large exclusion blocked every later removal
 
-**Found by** an independent test of earlier testers' leads, by a model that had not written the code.
+**Found by** an independent test of suspected bugs, by a model that had not written the code.
 
 **Symptom.** The owner excluded an added text of 136 MiB, which is the documented way to stop training on it. Every later `data remove` exceeded the order's 1 MiB, so the aggregators kept a document that had been taken down.
 

@@ -7,6 +7,6 @@
 **Fix.** `DiskSpace` keeps the sum until the next measurement of the disk, or a change in the number of hosts, rounds or stripes. A snapshot's write is not subtracted from the free space
 before that measurement either, so the two now agree. The groups are counted once per change.
 
-**Result.** 4,096 stripes were ready after 23 s on a shared machine, with one stall of 3.8 s during the start. Reports and health checks still visit every stripe, which took about half a core.
+**Result.** 4,096 stripes were ready after 23 s on a loaded machine, with one stall of 3.8 s during the start. Reports and health checks still visit every stripe, which took about half a core.
 
 **Test.** `test_checks_of_all_stripes_sum_the_reservation_once` in `tests/aggregator/test_space_checks.py`.

@@ -1,6 +1,6 @@
 # A move never ended while its group lacked a round
 
-**Found by** the developers, who listed it as a known issue.
+**Found by** reading the code, and listed as a known issue.
 
 **Symptom.** Once every member had lost a final update that no re-execution reproduces, no aggregator of that stripe could be drained.
 

@@ -16,7 +16,7 @@ Larger batches would also have been linear, but would have made an urgent round 
 
 **Test.** `tests/aggregator/test_age_costs.py` repairs 200 and 2,000 rounds, counts executed lines and checks the order. It fails without the fix.
 
-## Two related leads of the same tester
+## Two related costs from the same test
 
 - With an archive and retention, a start read the index of each pruned round in a thread call of its own. It now reads a directory's 1,000 in one call
   (`test_start_reads_the_indexes_of_a_directory_in_one_call`). The start still grows with the run, by one small read per round. Reading them after the

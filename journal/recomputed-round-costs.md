@@ -23,7 +23,7 @@ With 12,000 hosts on a loaded machine, the second rollback then stalled for 0.4 
 `PendingUpdates.reconcile`, which judged all 130,000 recovered updates in one callback. It now yields too, as do their registration
 and the entries after a snapshot. The restart then stalled for 0.6 s, with about twice as many runnable processes as cores.
 
-**Not done.** The tester also proposed to keep no header whose upload is only asked to wait or to send its payload. Two such headers are a proof of
+**Not done.** Another proposal was to keep no header whose upload is only asked to wait or to send its payload. Two such headers are a proof of
 equivocation, and keeping one now costs a constant, so they stay.
 
 **Cost.** The state has one more integer for each abandoned or struck contribution. No rule changes.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-This was a known issue, which the developers had found by reading. A run learns a related run's added replicas from its reports. If all known ones are removed while it is down or cut off,
+This was a known issue, found by reading the code. A run learns a related run's added replicas from its reports. If all known ones are removed while it is down or cut off,
 it never hears from that run again. Convicted keys then keep contributing, and its certificates lack later advisories. `fetch` still asks the ancestor itself.
 
 ## Fix

@@ -1,6 +1,6 @@
 # `restore` disowned final rounds that its sources held
 
-**Found by** two independent tests, of other systems' field reports and of earlier testers' leads, by models that had not written the code.
+**Found by** two independent tests, of other systems' field reports and of suspected bugs, by models that had not written the code.
 
 **Symptom.** `restore` exited with 0 and signed a closing statement for an early round, so genuine checkpoints counted as forks.
 

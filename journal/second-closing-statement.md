@@ -1,6 +1,6 @@
 # A second closing statement removed a withdrawal
 
-**Found by** an independent test of earlier leads on real processes, by a model that had not written the code.
+**Found by** an independent test of suspected bugs on real processes, by a model that had not written the code.
 
 **How it showed.** A run was restored twice, once from a backup without a withdrawal. A checkpoint held the first statement, and `verify` exited with 3. With `--closing` of the second it exited with 0.
 

@@ -11,7 +11,7 @@ Three replicas ran with the whole log, but status said "2 of 4 replicas are acti
 
 ## Fix
 
-`Add` carries the learner's nonce and serves as its `Rejoin`. That alone, as the tester proposed, does not suffice, because the process is active only after `Add` has committed, and that commit has the same problem.
+`Add` carries the learner's nonce and serves as its `Rejoin`. That alone does not suffice, because the process is active only after `Add` has committed, and that commit has the same problem.
 
 So the process that the latest `Add` names counts before it is active, if the number of voters is then even. With 2m voters, the rest of such a quorum are m active earlier voters.
 They are a majority of the earlier 2m - 1, and meet every quorum of m + 1. Safety therefore rests on nothing that the new process may have forgotten.

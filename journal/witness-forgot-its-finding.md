@@ -1,6 +1,6 @@
 # A restarted witness cosigned the round that it had found false
 
-**Found by** an independent test of earlier leads on real processes, by a model that had not written the code.
+**Found by** an independent test of suspected bugs on real processes, by a model that had not written the code.
 
 **How it showed.** Aggregators doubled the optimizer's step of round 12, and the witness stopped. After a restart 40 rounds later, the servers no longer had that round's optimizer state.
 The witness checked only the delta, cosigned round 12, and cleared its alert.
