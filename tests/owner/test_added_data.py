@@ -318,3 +318,17 @@ def test_large_exclusion_does_not_block_the_removal_of_a_small_one(run_path, mon
         assert result.returncode == 1 and "5 chunks of the largest" in result.stderr
         wait_for_status(run_path, lambda _: not has_first_text(TEXT[:100]))
         assert has_first_text(TEXT[9000:9100])
+
+
+def test_a_successor_without_erased_chunks_refuses_a_document_that_does_not_match(mixed, tmp_path):
+    text = random.Random(2).randbytes(20_000).hex()
+    documents = {"text": text, "a": text[3000:3100], "b": text[9000:9100], "c": "not in the text"}
+    for name, content in documents.items():
+        (tmp_path / name).write_text(content)
+    key = list_reader_options(mixed.root / "run")[2]
+    options = "--owner-key", key, "--text", tmp_path / "text", "--skip-exclusions", "--replicas", 1
+    run_json("init", path := tmp_path / "next", "--from", mixed.root / "checkpoint", *options)
+    with start_cluster(path):
+        run_json("data", "exclude", path, "--document", tmp_path / "a")
+        arguments = "--document", tmp_path / "b", "--document", tmp_path / "c"
+        assert "it must match exactly" in run_command("data", "exclude", path, *arguments).stderr

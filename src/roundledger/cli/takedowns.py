@@ -74,15 +74,13 @@ def add_data(
     prepare_signing(owner, None)
     addition.select_files(data, field_name)
     confirm_action(f"Publish these files, and take {weight:.2%} of the samples", is_confirmed)
-    dataset = query_cluster(
-        owner.directory, lambda session: addition.write_dataset(session, field_name)
-    )
+    query_cluster(owner.directory, lambda session: addition.write_dataset(session, field_name))
     action = query_cluster(
-        owner.directory, lambda session: addition.store_dataset(session, dataset, weight_ppm)
+        owner.directory, lambda session: addition.store_dataset(session, weight_ppm)
     )
-    if action and action.change.dataset:
+    if action and (dataset := action.change.dataset):
         issue_order(directory, action, None, as_json)
-        print_notes(f"Dataset {action.change.dataset.index} has {dataset.spec.byte_count:,} bytes.")
+        print_notes(f"Dataset {dataset.index} has {dataset.spec.byte_count:,} bytes.")
     else:
         print_report({"orders": []}, "The run has this dataset already.", as_json=as_json)
 

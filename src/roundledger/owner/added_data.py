@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import accumulate
@@ -117,9 +117,10 @@ class DatasetAddition:
         self._manifest = owner.run.manifest
         self._report_note = report_note
         self._decode_chunk: ChunkDecoder | None = None
-        # The files of the new dataset, and the offset at which each ends.
         self._paths: list[Path] = []
-        self._file_stops: list[int] = []
+        # The new dataset, and then any other tokens that release 0.4.0 gave the same files. The
+        # values are the offsets at which the files end.
+        self._forms: dict[ShardedDataset, list[int]] = {}
         if not self._manifest.rules.allows_amendments:
             raise ConfigurationError("the data of a version 1 run is fixed; start a successor run")
         check_mixing(self._manifest.recipe, 2**30)
@@ -132,42 +133,41 @@ class DatasetAddition:
         else:
             self._paths = list(map(Path, names))
 
-    async def write_dataset(self, session: Session, text_field: str) -> ShardedDataset:
+    async def write_dataset(self, session: Session, text_field: str) -> None:
         """Convert the selected files as `init` did, into the run directory's shards."""
         recipe, shards_path = self._manifest.recipe, self._owner.directory.shards_path
         await Reader(session).fetch_takedowns()  # A stopped run fails before the long part.
-        if recipe.shards:
-            local = ShardedDataset(shards_path, recipe.dataset, recipe.shards)
-            served = ServedShards(local, Downloader(session, self._manifest))
-            parts: Iterable[bytes] = self._tokenize_files(served, text_field)
-        else:
-            parts = read_text_parts(Path(), list(map(str, self._paths)))
-            self._file_stops = list(accumulate(map(len, parts)))
         with lock_directory(shards_path.with_suffix(".lock")):
-            spec = await asyncio.to_thread(
-                write_added_dataset, shards_path, parts, recipe.dataset.chunk_bytes
-            )
-        if spec is None:
-            raise ConfigurationError(f"{', '.join(map(str, self._paths)):.500} holds no data")
-        return open_added_dataset(shards_path, spec)
+            if recipe.shards:
+                local = ShardedDataset(shards_path, recipe.dataset, recipe.shards)
+                served = ServedShards(local, Downloader(session, self._manifest))
+                await asyncio.to_thread(self._tokenize_files, served, text_field)
+            else:
+                parts = read_text_parts(Path(), list(map(str, self._paths)))
+                dataset = await asyncio.to_thread(self._write_parts, parts)
+                self._forms[dataset] = list(accumulate(map(len, parts)))
 
-    async def store_dataset(
-        self, session: Session, dataset: ShardedDataset, weight_ppm: int
-    ) -> AmendTraining | None:
+    async def store_dataset(self, session: Session, weight_ppm: int) -> AmendTraining | None:
         """Return the order to issue, or None if the run has the dataset with that weight."""
         takedowns = await Reader(session).fetch_takedowns()
         added = [item.change.dataset for item in takedowns.training if item.change.dataset]
-        known = next((item for item in added if item.spec == dataset.spec), None)
-        if known is None:
-            try:
-                await self._check_dataset(session, dataset, len(added))
+        forms = {form.spec: form for form in self._forms}
+        known = next((item for item in added if item.spec in forms), None)
+        dataset = forms[known.spec] if known else next(iter(self._forms))
+        kept_specs = {dataset.spec, *(item.spec for item in added)}
+        try:
+            for form, file_stops in () if known else self._forms.items():
+                await self._check_dataset(session, form, len(added))
                 downloader = Downloader(session, self._manifest)
                 check = RepeatCheck(downloader, self._manifest.recipe, takedowns)
-                await check.check_dataset(dataset, self._paths, self._file_stops)
-            except ConfigurationError:
-                shutil.rmtree(dataset.directory, ignore_errors=True)
-                raise
-        elif known.weight_ppm != weight_ppm:
+                await check.check_dataset(form, self._paths, file_stops)
+        except ConfigurationError:
+            kept_specs.remove(dataset.spec)
+            raise
+        finally:
+            for spec in forms.keys() - kept_specs:
+                shutil.rmtree(forms[spec].directory, ignore_errors=True)
+        if known and known.weight_ppm != weight_ppm:
             raise ConfigurationError(
                 f"the run has these files as dataset {known.index}, with the weight "
                 f"{known.weight_ppm / MAX_WEIGHT_PPM:g}, which cannot be changed"
@@ -188,16 +188,27 @@ class DatasetAddition:
         addition = AddedDataset(index=len(added) + 1, spec=dataset.spec, weight_ppm=weight_ppm)
         return AmendTraining(TrainingChange(dataset=addition))
 
-    def _tokenize_files(self, first_dataset: Dataset, text_field: str) -> Iterator[bytes]:
+    def _write_parts(self, parts: Iterable[bytes]) -> ShardedDataset:
+        shards_path, first_spec = self._owner.directory.shards_path, self._manifest.recipe.dataset
+        if (spec := write_added_dataset(shards_path, parts, first_spec.chunk_bytes)) is None:
+            raise ConfigurationError(f"{', '.join(map(str, self._paths)):.500} holds no data")
+        return open_added_dataset(shards_path, spec)
+
+    def _tokenize_files(self, first_dataset: Dataset, text_field: str) -> None:
         from roundledger.owner.models.added_files import load_run_tokenizer
         from roundledger.owner.models.token_text import TokenText
 
         recipe = self._manifest.recipe
         self._decode_chunk = TokenText(recipe, first_dataset).decode_added_chunk
-        tokenizer = load_run_tokenizer(recipe, first_dataset, text_field)
         token_bytes = Dimensions(**recipe.program.settings).token_bytes
-        yield from tokenizer.encode_files(self._paths, token_bytes)
-        self._file_stops = [token_bytes * stop for stop in tokenizer.file_stops]
+        for is_spelled in False, True:
+            tokenizer = load_run_tokenizer(
+                recipe, first_dataset, text_field, spells_special_tokens=is_spelled
+            )
+            dataset = self._write_parts(tokenizer.encode_files(self._paths, token_bytes))
+            self._forms[dataset] = [token_bytes * stop for stop in tokenizer.file_stops]
+            if not tokenizer.has_read_added_token:
+                break
 
     async def _check_dataset(self, session: Session, dataset: Dataset, added_count: int) -> None:
         recipe = self._manifest.recipe

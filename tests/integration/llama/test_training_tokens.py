@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from functools import partial
 
 import numpy as np
 import pyarrow
@@ -13,11 +14,12 @@ from transformers import PreTrainedTokenizerFast
 from roundledger.owner.models.configuration import parse_configuration
 from roundledger.owner.models.data_files import check_file
 from roundledger.owner.models.preparation import ModelPreparation
+from roundledger.owner.models.tokenization import FileTokenizer
 from roundledger.owner.setup.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.dataset import load_default_text
 from tests.integration.llama.test_creation import read_tokens
-from tests.integration.llama.test_model_fidelity import edit_json
+from tests.integration.llama.test_model_fidelity import TOKENIZER_KINDS, edit_json, write_tokenizer
 from tests.integration.llama.test_restore import train_last_round
 from tests.support.commands import (
     edit_run_file,
@@ -77,8 +79,8 @@ def test_a_document_is_found_in_a_dataset_that_spells_its_special_tokens(
     run_json("init", run := tmp_path / "run", "--model", path, "--data", data, "--draft")
     edit_run_file(run, replica_count=1)
     with monkeypatch.context() as patcher:  # As release 0.4.0 tokenized.
-        tokenizer.encode_special_tokens = True
-        patcher.setattr("roundledger.owner.models.tokenization.load_tokenizer", lambda _: tokenizer)
+        spelling = partial(FileTokenizer, spells_special_tokens=True)
+        patcher.setattr("roundledger.owner.models.preparation.FileTokenizer", spelling)
         run_json("init", run)
     with start_cluster(run):
         options = "--document", write_documents(tmp_path / "document.jsonl", [document])
@@ -170,3 +172,32 @@ def test_plan_accepts_what_init_derives_and_refuses_an_edit_of_the_model(
     run_json("plan", run, "--hosts", 10)
     (run / "run.toml").write_text((run / "run.toml").read_text().replace("text.txt", "other.txt"))
     assert "gives model.data the value" in run_command("plan", run).stderr
+
+
+@pytest.mark.parametrize("kind", TOKENIZER_KINDS)
+def test_a_chat_of_several_passages_has_the_tokens_of_its_whole_text(path, kind):
+    tokenizer = write_tokenizer(path, kind)
+    text = "<s>word</s>\n" * 8_000
+    (path / "chat.txt").write_text(text)
+    tokens = np.concatenate(tokenize_files(path, path / "chat.txt"))
+    assert tokens.tolist() == tokenizer.encode(text, add_special_tokens=False).ids
+
+
+def test_chats_that_a_run_has_spelled_and_excluded_stay_excluded(path, tmp_path, monkeypatch):
+    chats = [f"<s>{item[:200]}</s><s>{item[200:]}</s>" for item in split_text(TEXT, 400)]
+    data = write_documents(tmp_path / "chats.jsonl", chats)
+    run_json("init", run := tmp_path / "run", "--model", path, "--data", data, "--draft")
+    edit_run_file(run, replica_count=1, last_round=1, window_seconds=0.2, seal_when_complete="true")
+    with monkeypatch.context() as patcher:  # As release 0.4.0 tokenized.
+        spelling = partial(FileTokenizer, spells_special_tokens=True)
+        patcher.setattr("roundledger.owner.models.preparation.FileTokenizer", spelling)
+        run_json("init", run)
+    with start_cluster(run):
+        run_json("data", "exclude", run, "--bytes", "16384-24575")
+        added = write_documents(tmp_path / "added.jsonl", chats[:75])
+        result = run_command("data", "add", run, "--data", added, "--weight", 0.5, "--yes")
+        assert "has excluded" in result.stderr and not list(run.glob("shards/added-*"))
+        train_last_round(run)
+        result = run_command("hand-over", run, tmp_path / "next", "--yes")
+        assert result.returncode == 1 and "has excluded data" in result.stderr
+    assert not list(tmp_path.glob("next/**/spelled-shards"))

@@ -29,11 +29,15 @@ def check_added_files(
     return data.paths
 
 
-def load_run_tokenizer(recipe: Recipe, first_dataset: Dataset, text_field: str) -> FileTokenizer:
+def load_run_tokenizer(
+    recipe: Recipe, first_dataset: Dataset, text_field: str, *, spells_special_tokens: bool
+) -> FileTokenizer:
     """`first_dataset` holds the model's files."""
     byte_ranges = {item.name: item.byte_range for item in recipe.files}
     configuration, _ = parse_configuration(
         CONFIGURATION_NAME, first_dataset.read_range(byte_ranges[CONFIGURATION_NAME])
     )
     definition = first_dataset.read_range(byte_ranges[TOKENIZER_NAME])
-    return FileTokenizer(definition, configuration, text_field)
+    return FileTokenizer(
+        definition, configuration, text_field, spells_special_tokens=spells_special_tokens
+    )

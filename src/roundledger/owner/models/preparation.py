@@ -107,9 +107,10 @@ class ModelPreparation:
             if configuration.tie_word_embeddings:
                 check_tied_head(self._weights_paths)
         self._files = {CONFIGURATION_NAME: text, **self._read_files(run_directory, model)}
-        self._tokenizer = FileTokenizer(
-            self._files[TOKENIZER_NAME], configuration, model.text_field
+        self._create_tokenizer = partial(
+            FileTokenizer, self._files[TOKENIZER_NAME], configuration, model.text_field
         )
+        self._tokenizer = self._create_tokenizer()
         if model.tokenizer:
             self.check_delimiters()
         self._training = _add_model_settings(
@@ -167,7 +168,16 @@ class ModelPreparation:
         return lines
 
     def write_dataset(self, directory: Path) -> RecipeV2:
-        tokenizer, token_bytes, training_tokens = self._tokenizer, self._dimensions.token_bytes, 0
+        return self._write_tokens(directory, self._tokenizer)
+
+    def write_spelled_dataset(self, directory: Path) -> RecipeV2 | None:
+        """After `write_dataset`, write the tokens of release 0.4.0, unless they are the same."""
+        if not self._tokenizer.has_read_added_token:
+            return None
+        return self._write_tokens(directory, self._create_tokenizer(spells_special_tokens=True))
+
+    def _write_tokens(self, directory: Path, tokenizer: FileTokenizer) -> RecipeV2:
+        token_bytes, training_tokens = self._dimensions.token_bytes, 0
 
         def iterate_parts() -> Iterator[bytes]:
             nonlocal training_tokens

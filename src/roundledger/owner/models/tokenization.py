@@ -1,6 +1,7 @@
 """Turns data files into one stream of tokens."""
 
 import json
+import re
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
@@ -65,11 +66,27 @@ def _remove_prefix_space(definition: bytes) -> bytes:
 
 
 class FileTokenizer:
+    """With `spells_special_tokens`, it gives the tokens of release 0.4.0 and earlier."""
+
     def __init__(
-        self, definition: bytes, configuration: LlamaConfiguration, text_field: str
+        self,
+        definition: bytes,
+        configuration: LlamaConfiguration,
+        text_field: str,
+        *,
+        spells_special_tokens: bool = False,
     ) -> None:
         self._tokenizer = load_tokenizer(definition)
         self._continuation_tokenizer = load_tokenizer(_remove_prefix_space(definition))
+        self._tokenizer.encode_special_tokens = spells_special_tokens
+        self._continuation_tokenizer.encode_special_tokens = spells_special_tokens
+        added = {} if spells_special_tokens else self._tokenizer.get_added_tokens_decoder()
+        self._token_names = {index: item.content for index, item in added.items()}
+        self._added_pattern = re.compile(
+            "|".join(r"\s*" * i.lstrip + re.escape(i.content) for i in added.values()) or "(?!)"
+        )
+        # Without any, both ways to tokenize give the same result.
+        self.has_read_added_token = False
         self._text_field = text_field
         self._start_tokens, self._end_tokens = configuration.get_document_delimiters()
         vocabulary = self._tokenizer.get_vocab().values()
@@ -110,7 +127,7 @@ class FileTokenizer:
     def _read_parts(self, path: Path) -> Iterator[_Part]:
         """A document that spells its start or end token, as a chat does, gets no second one."""
         start_names, end_names = (
-            tuple(filter(None, map(self._tokenizer.id_to_token, tokens)))
+            tuple(filter(None, map(self._token_names.get, tokens)))
             for tokens in (self._start_tokens, self._end_tokens)
         )
         with report_read_errors(path):
@@ -119,12 +136,22 @@ class FileTokenizer:
                     continue
                 if not passage.startswith(start_names):
                     yield self._start_tokens
+                if not self.has_read_added_token:
+                    self.has_read_added_token = bool(self._added_pattern.search(passage))
                 yield passage
                 for passage in document:
-                    yield _Continuation(passage)
+                    yield from self._split_continuation(passage)
                 if not passage.rstrip().endswith(end_names):
                     yield self._end_tokens
         yield _FILE_END
+
+    def _split_continuation(self, passage: str) -> Iterator[str]:
+        """The text after each added token gets its prefix space, as in a first passage."""
+        match = self._added_pattern.search(passage)
+        yield _Continuation(passage[: match.start()] if match else passage)
+        if match:
+            self.has_read_added_token = True
+            yield passage[match.start() :]
 
     def _encode_batch(self, batch: list[_Part], token_bytes: int) -> bytes:
         encodings = {

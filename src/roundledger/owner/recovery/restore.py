@@ -95,6 +95,11 @@ class Restoration:
         settings = apply_signed_terms(
             build_successor_settings(self.owner), state.manifest, state.orders
         )
+        # The orders that only `owner/` has follow the ledger's, and may have gaps.
+        logged = state.orders[: len(state.orders) - self.history.lost_order_count]
+        settings = replace(
+            settings, parent_order_count=logged[-1].body.sequence_number if logged else 0
+        )
         settings = apply_deployment(settings, directory, [i.body.action for i in state.orders])
         # An archive is added in the nodes' own files, so an older backup lacks it.
         drafts = (apply_deployment(settings, item, ()) for item in self.list_directories())

@@ -5,8 +5,9 @@ import codecs
 import shutil
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
@@ -39,6 +40,9 @@ from roundledger.training.dataset import Dataset, WholeDataset, load_default_tex
 from roundledger.training.decoder.program import HELD_OUT_DIVISOR
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
+
+if TYPE_CHECKING:
+    from roundledger.owner.models.preparation import ModelPreparation
 
 # Every aggregator keeps the text in memory.
 MAX_TEXT_BYTES = 1024**3
@@ -185,15 +189,19 @@ def _write_run(
     # Every check precedes the end of the predecessor.
     unsigned = UnsignedRun(settings, recipe, predecessor.owner if predecessor else None, extensions)
     fingerprints: list[Fingerprint] = []
-    open_datasets = partial(_open_datasets, recipe, shards_path, text, originals)
+    open_datasets = cache(
+        partial(_open_shards, recipe, shards_path, model, locks)
+        if model
+        else partial(_open_texts, recipe, text, originals)
+    )
     if predecessor:
         carried = CarriedDatasets(recipe, shards_path)
-        successor = Successor(settings, unsigned.placement, recipe, open_datasets(), carried)
+        successor = Successor(settings, unsigned.placement, recipe, open_datasets, carried)
         parent = predecessor.end_run(successor)
         fingerprints += successor.fingerprints
     elif exclusions and (exclusions.excluded or exclusions.saved):
-        for dataset in open_datasets():
-            check = exclusions.check_dataset(dataset, recipe, exclusions.skips_failures)
+        for dataset, dataset_recipe in open_datasets():
+            check = exclusions.check_dataset(dataset, dataset_recipe, exclusions.skips_failures)
             fingerprints = list(asyncio.run(check))
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
@@ -236,14 +244,28 @@ def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> 
     return partial(parent.build_stripe, recipe)
 
 
-def _open_datasets(
-    recipe: Recipe, shards_path: Path, text: bytes, originals: Sequence[bytes]
-) -> list[Dataset]:
+def _open_shards(
+    recipe: Recipe, shards_path: Path, model: "ModelPreparation", cleanup: ExitStack
+) -> list[tuple[Dataset, Recipe]]:
+    """An ancestor of release 0.4.0 or earlier spelled the special tokens of what it excluded."""
+    recipes, spelled_path = {shards_path: recipe}, shards_path.with_name("spelled-shards")
+    shutil.rmtree(spelled_path, ignore_errors=True)
+    cleanup.callback(shutil.rmtree, spelled_path, ignore_errors=True)
+    if spelled := model.write_spelled_dataset(spelled_path):
+        recipes[spelled_path] = spelled
+    return [
+        (ShardedDataset(path, item.dataset, item.shards), item)
+        for path, item in recipes.items()
+        if item.shards
+    ]
+
+
+def _open_texts(
+    recipe: Recipe, text: bytes, originals: Sequence[bytes]
+) -> list[tuple[Dataset, Recipe]]:
     """An ancestor's hashes can be of `originals` with a CR that `text` lacks."""
-    if recipe.shards:
-        return [ShardedDataset(shards_path, recipe.dataset, recipe.shards)]
     texts = [text]
     if any(b"\r" in item for item in originals):
         for parts in (map(replace_crlf, originals), originals):
             texts.append(bytes(reduce(_append_lines, parts, bytearray())))
-    return [WholeDataset(item, recipe.dataset.chunk_bytes) for item in dict.fromkeys(texts)]
+    return [(WholeDataset(i, recipe.dataset.chunk_bytes), recipe) for i in dict.fromkeys(texts)]

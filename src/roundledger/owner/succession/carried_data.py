@@ -29,6 +29,9 @@ from roundledger.protocol.takedowns import (
 from roundledger.storage.dataset_shards import open_added_dataset, write_added_dataset
 from roundledger.training.dataset import Dataset, JoinedDataset, PartialDataset
 
+# Of the zeros that stand for a wholly excluded dataset. They must hold one window.
+MAX_PLACEHOLDER_BYTES = 2**20
+
 
 def carry_datasets(
     training: Training,
@@ -48,10 +51,16 @@ def carry_datasets(
     for dataset in (item.change.dataset for item in training if item.change.dataset):
         indexes = get_chunk_indexes(dataset.index, dataset.spec)
         ranges = select_local_ranges(excluded_ranges, indexes)
+        source_spec, chunk_bytes = dataset.spec, first_spec.chunk_bytes
         if ranges == (ChunkRange(0, len(indexes)),):
-            continue
-        parts = iterate_kept_chunks(dataset.spec, ranges, read_chunk, indexes.start)
-        spec = write_added_dataset(shards_path, parts, first_spec.chunk_bytes)
+            # It keeps its index and its weight. Zeros of another length have another root.
+            chunk_count = min(len(indexes), MAX_PLACEHOLDER_BYTES // chunk_bytes)
+            while any(item.byte_count == chunk_count * chunk_bytes for item in specs):
+                chunk_count += 1
+            source_spec = replace(source_spec, byte_count=chunk_count * chunk_bytes)
+            ranges = (ChunkRange(0, chunk_count),)
+        parts = iterate_kept_chunks(source_spec, ranges, read_chunk, indexes.start)
+        spec = write_added_dataset(shards_path, parts, chunk_bytes)
         if spec and spec not in specs:
             change = TrainingChange(dataset=replace(dataset, index=len(specs), spec=spec))
             start = get_chunk_indexes(len(specs), spec).start

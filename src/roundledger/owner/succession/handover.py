@@ -139,10 +139,11 @@ class Successor:
     settings: RunSettings
     placement: Placement
     recipe: Recipe
-    # Its dataset, and the forms with other line ends in which an ancestor may have held it.
-    datasets: Sequence[Dataset]
+    # Its dataset, and the other forms in which an ancestor may have held it, each with its recipe.
+    # The first call can take as long as tokenizing.
+    open_datasets: Callable[[], Sequence[tuple[Dataset, Recipe]]]
     carried: CarriedDatasets
-    # The exclusions that `datasets` are known to be free of.
+    # The exclusions that those datasets are known to be free of.
     checked_exclusions: set[ExcludeData] = field(default_factory=set)
     # Of the data that any ancestor has excluded. Its own successor is checked against them.
     fingerprints: set[Fingerprint] = field(default_factory=set)
@@ -243,7 +244,7 @@ class Predecessor:
                 session, run.manifest, shards_path, owner_path
             ):
                 saved.update(excluded.list_document_fingerprints(owner_path))
-                for dataset in successor.datasets:
+                for dataset, _ in await asyncio.to_thread(successor.open_datasets):
                     check = partial(excluded.check_dataset, dataset)
                     await check_unless_shared(check, *source, saved)
                 own_ranges = set(merge_exclusions(excluded.exclusions)) - {*excluded.zeroed_ranges}
@@ -268,8 +269,9 @@ class Predecessor:
             successor.fingerprints.update(item for item in saved if not item.block_hashes)
             await self._check_ancestors(successor, ancestry)
         unchecked = saved - successor.fingerprints
-        for dataset in successor.datasets:
-            check = partial(check_fingerprints, dataset, successor.recipe, unchecked)
+        datasets = await asyncio.to_thread(successor.open_datasets) if unchecked else ()
+        for dataset, recipe in datasets:
+            check = partial(check_fingerprints, dataset, recipe, unchecked)
             with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
                 await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
@@ -284,9 +286,10 @@ class Predecessor:
         await inherited.ask_ancestors(
             self.owner.run.manifest, ancestry, self.ancestors.urls, revoked
         )
-        for dataset in successor.datasets:
+        datasets = await asyncio.to_thread(successor.open_datasets) if inherited.excluded else ()
+        for dataset, recipe in datasets:
             successor.fingerprints.update(
-                await inherited.check_dataset(dataset, successor.recipe, self.skips_exclusions)
+                await inherited.check_dataset(dataset, recipe, self.skips_exclusions)
             )
         for index, dataset in enumerate(successor.carried.open_datasets(), 1):
             try:

@@ -1,6 +1,7 @@
 """The run file of a successor starts from what the old run's manifest and ledger say."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -102,12 +103,15 @@ def check_later_amendments(
     if (count := settings.parent_order_count) is None:
         return
     known_orders = [order for order in orders if order.body.sequence_number <= count]
-    drafted, current = (
-        _get_amendable_values(apply_signed_terms(settings, manifest, items))
-        for items in (known_orders, orders)
+    # The draft of a restore can also have any of the later orders, from `owner/`.
+    versions = accumulate(
+        (order.body for order in orders[len(known_orders) :]),
+        _apply_order,
+        initial=apply_signed_terms(settings, manifest, known_orders),
     )
+    *earlier, current = map(_get_amendable_values, versions)
     for name, value in _get_amendable_values(settings).items():
-        if value == drafted[name] != current[name]:
+        if value != current[name] and any(value == item[name] for item in earlier):
             raise ConfigurationError(
                 f"since the new run.toml was drafted, the old run's {name} was amended from "
                 f"{value} to {current[name]} (its last order is {describe_order(orders[-1])}); "

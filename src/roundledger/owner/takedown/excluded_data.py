@@ -133,9 +133,9 @@ class ExcludedData:
         _refuse_copies(dataset, self._find_copies(dataset))
 
     def _find_copies(self, dataset: Dataset) -> Iterator[_Copy]:
-        for index in sorted([*self.served_indexes, *(item.start for item in self.removed.ranges)]):
+        for index in sorted([*self.served_indexes, *list_range_indexes(self.removed.ranges)]):
             spec, leaf_index = self.chunks.locate_chunk(index)
-            if spec == dataset.spec:
+            if spec == dataset.spec and not is_zeroed(dataset.get_chunk(leaf_index).data):
                 yield None, spec.chunk_bytes * leaf_index
                 return
         chunks = (self.chunks.get_chunk(index).data for index in self.served_indexes)
@@ -174,11 +174,18 @@ class ExcludedData:
             unknown = (
                 self._read_chunk(dataset, start, item, i) for i in indexes if i not in digests
             )
-            if (distance > 0 or (start, item.start) == (0, span.start)) and item.stop < span.stop:
-                following = self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES]
-                has_length = self._read_chunk(dataset, start, item, item.stop).startswith(following)
-                if has_length and not all(map(is_zeroed, unknown)):
-                    yield None, start
+            is_anchored = distance > 0 or (start, item.start) == (0, span.start)
+            has_length = is_anchored and self._has_length(dataset, start, item)
+            if has_length and not all(map(is_zeroed, unknown)):
+                yield None, start
+
+    def _has_length(self, dataset: Dataset, start: int, erased: ChunkRange) -> bool:
+        """Return whether what followed `erased`, or the end, follows its copy at byte `start`."""
+        if erased.stop < self.chunks.get_dataset_indexes(erased.start).stop:
+            following = self.chunks.get_chunk(erased.stop).data[:CONTEXT_BYTES]
+            return self._read_chunk(dataset, start, erased, erased.stop).startswith(following)
+        spec, leaf_index = self.chunks.locate_chunk(erased.start)
+        return dataset.spec.byte_count - start == spec.byte_count - leaf_index * spec.chunk_bytes
 
     def _read_chunk(self, dataset: Dataset, start: int, erased: ChunkRange, index: int) -> bytes:
         """Return what would be the old chunk `index` if `erased` began at byte `start`."""

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TypeVar
@@ -25,7 +26,12 @@ from roundledger.owner.takedown.fingerprints import (
     build_lf_fingerprints,
     save_fingerprints,
 )
-from roundledger.owner.takedown.search import find_occurrences, list_cr_variants, normalize_text
+from roundledger.owner.takedown.search import (
+    find_occurrences,
+    list_cr_variants,
+    normalize_text,
+    select_zeroed_ranges,
+)
 from roundledger.owner.takedown.served_shards import ServedShards, open_served_additions
 from roundledger.owner.takedown.signed_removals import (
     build_removed_chunks,
@@ -257,7 +263,10 @@ class TakedownPlanner:
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
         # The document of an ancestor's takedown need not be in this run's dataset.
-        has_erased = removed.ranges or (excluded and self._manifest.parent)
+        has_erased = bool(removed.ranges)
+        if self._manifest.parent and not has_erased:
+            zeroed = partial(select_zeroed_ranges, dataset, list_range_indexes(excluded))
+            has_erased = bool(await asyncio.to_thread(zeroed))
         if absent and not has_erased and (occurrences or not self._manifest.parent):
             raise ConfigurationError(
                 f"{names[absent[0]]} is not in the dataset; it must match exactly"
