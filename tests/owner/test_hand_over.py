@@ -764,6 +764,7 @@ def test_orders_about_participants_say_that_they_do_not_cross_a_hand_over(old, n
     assert "new invite" in run_command("reinstate", old, 0).stderr
     with start_cluster(new):
         assert "new invite" in run_command("reinstate", new, 0).stderr
+        assert Owner(old).run.run_id.hex() in run_command("hide-name", new, 0).stderr
         (invite_id,) = run_json("invite", new)["invite_ids"]
         for command in ("revoke", "reinstate"):
             assert not run_command(command, new, invite_id).stderr

@@ -1,5 +1,6 @@
 """Tokens, the learning rate and rankings follow from the rounds, also across amendments."""
 
+import asyncio
 from collections import Counter
 
 import pytest
@@ -89,3 +90,25 @@ def test_status_and_rankings_count_the_steps_of_each_round():
     )
     assert [astuple(item)[:4] for item in whole.rankings] == expected and audited
     assert (page.total_count, page.rankings) == (len(expected), whole.rankings[1:3])
+
+
+def test_status_has_no_throughput_while_new_rounds_wait_for_audits():
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(),
+        replica_count=1,
+        policy_type=PolicyV2,
+        audit=AuditPolicy(sample_ppm=MILLION),
+        backlog_bound=2,
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        cluster.kill_process("referee-0")
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+        return await cluster.create_session("reader").call_replica(GET_STATUS, Read())
+
+    status = cluster.loop.run(run_scenario())
+    assert status.head_round > status.final_round
+    assert (status.waiting_for.code, status.training.tokens_per_second) == ("backlog_bound", None)

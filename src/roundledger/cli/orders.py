@@ -209,6 +209,11 @@ def report_other_runs(directory: RunDirectory, action: Action) -> None:
             f"This run continues run {parent.run_id.hex()}. If that run or an earlier one has "
             "the data, its servers publish it until you take it down there too."
         )
+    if parent and isinstance(action, SetProfileVisibility):
+        print_notes(
+            f"This run continues run {parent.run_id.hex()}. While that run or an earlier one "
+            f"is online, {advice}."
+        )
     try:
         orders = query_cluster(
             directory, lambda session: fetch_orders(session, directory.read_run())

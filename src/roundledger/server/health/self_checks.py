@@ -94,8 +94,8 @@ class SelfChecks:
         if not name.startswith(NodeRole.REPLICA) or name in self._context.nodes.voter_names:
             return []
         message = (
-            f"it has no vote, and answers no client; `roundledger servers promote DIR {name}` "
-            "waits until it has caught up, and gives it one"
+            "it has no vote, and answers no client; unless you are removing it, "
+            f"`roundledger servers promote DIR {name}` gives it one once it has caught up"
         )
         return [Problem("learner", message, 0, is_disabling=True)]
 

@@ -34,7 +34,12 @@ export function createPinnedReader(position) {
 export async function fetchIncidents(read) {
   const incidents = await read("incidents");
   const pardoned = incidents.pardons.map(({ conviction }) => ({ ...conviction, isPardoned: true }));
-  const readmitted = incidents.probations.map(({ conviction }) => ({ ...conviction, isReadmitted: true }));
+  const convictedIndexes = new Set(incidents.convictions.map((item) => item.participant_index));
+  const readmitted = incidents.probations.map(({ conviction }) => ({
+    ...conviction,
+    isReadmitted: true,
+    isConvictedAgain: convictedIndexes.has(conviction.participant_index),
+  }));
   const convictions = [...incidents.convictions, ...pardoned, ...readmitted];
   return { ...incidents, convictions: convictions.sort((a, b) => a.log_index - b.log_index) };
 }

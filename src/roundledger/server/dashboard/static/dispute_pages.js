@@ -32,7 +32,10 @@ export function createOffenceLink(conviction) {
   const link = isOfRelatedRun(conviction)
     ? createElement("span", {}, "convicted in an earlier or later run")
     : createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
-  if (conviction.isReadmitted) return createInlineList(link, createNote("returned on probation"));
+  if (conviction.isReadmitted) {
+    const note = createNote("returned on probation", conviction.isConvictedAgain && "; convicted again");
+    return createInlineList(link, note);
+  }
   return conviction.isPardoned ? createInlineList(link, createNote("pardoned")) : link;
 }
 
@@ -40,6 +43,15 @@ export function filterWithdrawals(withdrawals, number) {
   return withdrawals.filter(
     ({ first_round: first, last_round: last }) => first <= number && number <= (last ?? number),
   );
+}
+
+/** Return why `fetch` refuses the checkpoint of round `number`, as labels. */
+export function listObjections(incidents, number) {
+  const hasAdvisory = incidents.advisories.some(({ slot }) => slot.round_number <= number);
+  return [
+    (hasAdvisory || listAncestorNotices(incidents).length > 0) && "advisory",
+    filterWithdrawals(incidents.withdrawals, number).length > 0 && "withdrawn",
+  ].filter(Boolean);
 }
 
 /** Return the committed rounds that `rollback` summed again, and those that it recomputed. */

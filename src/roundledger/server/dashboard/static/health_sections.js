@@ -62,6 +62,17 @@ function createWait(label, blocker, roundMs) {
   return createReason("delayed", `${label}, waiting for ${duration}`, describeWait(blocker));
 }
 
+function createMove({ stripe_index: index, phase, source_names: sources, target_name: target }) {
+  return createReason("active", `Stripe ${index}, ${phase}`, `${sources.join(" and ")} to ${target}`);
+}
+
+export function createSuccessorSection({ successor_urls: [url] }) {
+  if (!url?.startsWith("http")) return null;
+  const link = createElement("a", { href: `${url}/#/` }, url);
+  const message = ["This run was handed over. Later work and credit are at ", link];
+  return createSection("Successor", {}, createElement("div", { class: "reason delayed" }, message));
+}
+
 function createBoundMeter(label, value, max) {
   const attributes = { class: value >= max ? "failed" : "", "aria-label": label, value, max };
   return [
@@ -76,6 +87,7 @@ export function createProgressSection(status, policy) {
     { width: "one-third", aside: status.is_run_complete && createNote("The run is complete.") },
     createWait("Current round", status.waiting_for, status.round_ms),
     createWait("Finality", status.finality_waiting_for, status.round_ms),
+    status.stripe_moves.map(createMove),
     createBoundMeter("Audit backlog bound", status.backlog_round_count, policy.backlog_bound),
     createBoundMeter("History bound", status.non_final_round_count, policy.history_bound),
   );

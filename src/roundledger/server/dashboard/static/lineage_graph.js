@@ -1,5 +1,6 @@
 // The lineage as a graph: the current rounds in the top row, and a row for each abandoned branch.
 
+import { listObjections } from "./dispute_pages.js";
 import {
   createBadge,
   createElement,
@@ -51,7 +52,8 @@ function describeRollback(rollback, convictions) {
   return offenders.length > 0 ? `participant ${offenders.join(", ")} convicted` : "base tainted";
 }
 
-function createGraph(rounds, { rollbacks, convictions }) {
+function createGraph(rounds, incidents) {
+  const { rollbacks, convictions } = incidents;
   const firstRound = rounds[0].round_number;
   const isVisible = ({ round_number: number }) =>
     firstRound <= number && number < firstRound + rounds.length;
@@ -64,7 +66,10 @@ function createGraph(rounds, { rollbacks, convictions }) {
   for (const { round_number: number, phase } of rounds) {
     const point = getPoint(number, 0);
     edges.push(createEdge(getPoint(number - 1, 0), point, phase));
-    nodes.push(createNode(point, phase, `rounds/${number}`, `Round ${number}: ${phase}`));
+    const objections = listObjections(incidents, number);
+    const className = objections.length > 0 ? `${phase} failed` : phase;
+    const title = `Round ${number}: ${[phase, ...objections].join(", ")}`;
+    nodes.push(createNode(point, className, `rounds/${number}`, title));
     nodes.push(createSvgElement("text", { x: point.x, y: point.y - 15 }, number));
   }
   const branches = rollbacks

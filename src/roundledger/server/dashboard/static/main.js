@@ -3,7 +3,7 @@
 import { RequestError, createPinnedReader, fetchJson, fetchReplicaUrls } from "./api.js";
 import { renderDisputes, renderEvidence } from "./dispute_pages.js";
 import { createBadge, createElement, formatCount } from "./elements.js";
-import { createNodeSection, createWarningSection } from "./health_sections.js";
+import { createNodeSection, createSuccessorSection, createWarningSection } from "./health_sections.js";
 import { renderOverview } from "./overview_page.js";
 import { renderParticipant, renderParticipants } from "./participant_pages.js";
 import { renderRankings, renderTeams } from "./ranking_pages.js";
@@ -63,13 +63,15 @@ async function loadPage() {
     const content = [createWarningSection(status), createNodeSection(status)];
     return { section, status, errorText, content };
   }
-  if (run?.id !== status.run_id || performance.now() > run.expiryMs) {
+  const cacheKey = [status.run_id, ...status.nodes.map((node) => node.node_name)].join();
+  if (run?.cacheKey !== cacheKey || performance.now() > run.expiryMs) {
     const expiryMs = performance.now() + RUN_REFRESH_INTERVAL_MS;
-    run = { ...(await fetchJson("run")), id: status.run_id, expiryMs };
+    run = { ...(await fetchJson("run")), cacheKey, expiryMs };
   }
   const manifest = run.manifest.body;
   const read = createPinnedReader(status.position);
-  const content = await render({ read, status, manifest, ...parameters });
+  const sections = await render({ read, status, manifest, ...parameters });
+  const content = [createSuccessorSection(status), sections];
   return { section, number: parameters.number, status, manifest, content };
 }
 
@@ -102,6 +104,7 @@ function markPageStale(error) {
 function showMissingPage(error) {
   main.replaceChildren();
   readTime = null;
+  document.title = "Not found · roundledger";
   showError(error.message);
 }
 

@@ -44,7 +44,7 @@ const formatCompact = (value) =>
 
 function listTrainingFigures(training) {
   const { final_token_count: tokenCount, tokens_per_second: speed } = training;
-  const speedNote = speed === null ? "no round in progress" : `${formatCompact(speed)} per second`;
+  const speedNote = speed === null ? "no current throughput" : `${formatCompact(speed)} per second`;
   const stepNote = `after ${formatCount(training.step_count)} steps`;
   return [
     tokenCount !== null && ["Final tokens", formatCompact(tokenCount), speedNote],
@@ -157,7 +157,7 @@ export async function renderOverview({ read, status, manifest }) {
     createSection(
       "Recent rounds",
       { width: "two-thirds", aside: createLink("rounds", "All rounds") },
-      createRoundTable(recent.slice(-RECENT_ROW_COUNT)),
+      createRoundTable(recent.slice(-RECENT_ROW_COUNT), incidents),
     ),
     createNodeSection(status, "one-third"),
     createSection(

@@ -30,7 +30,10 @@ function formatRoles(participant) {
 }
 
 function createStateBadge(participant) {
-  if (participant.conviction) return createBadge("convicted");
+  if (participant.conviction) {
+    const state = participant.probation === "pending" ? "probation_pending" : "banned";
+    return createBadge(state, "convicted");
+  }
   if (participant.is_revoked) return createBadge("revoked");
   if (participant.probation === "active") return createBadge("probation", "delayed");
   return createBadge(participant.absenceMs === 0 ? "online" : "offline");

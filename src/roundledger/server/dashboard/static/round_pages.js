@@ -30,16 +30,21 @@ import {
   filterWithdrawals,
   isOfRelatedRun,
   findRollbackRanges,
+  listObjections,
 } from "./dispute_pages.js";
 import { countGraphRounds, createLineageSection } from "./lineage_graph.js";
 
 const createReexecutedShare = (round) =>
   createShare(round.reexecuted_count, round.contribution_count);
 
-export function createRoundTable(rounds) {
+export function createRoundTable(rounds, incidents) {
   return createTable(rounds.toReversed(), "No round has opened.", {
     Round: (round) => createRoundLink(round.round_number),
-    Phase: (round) => createBadge(round.phase),
+    Phase: ({ phase, round_number: number }) =>
+      createInlineList(
+        createBadge(phase),
+        listObjections(incidents, number).map((label) => createBadge(label, "failed")),
+      ),
     Contributions: (round) => formatCount(round.contribution_count),
     "Re-executed": createReexecutedShare,
     Loss: (round) => formatLoss(round.loss_micronats),
@@ -122,9 +127,12 @@ function describeBase({ base_digest: base, commit }) {
 export async function renderRounds({ read, status, offset }) {
   const roundCount = getLastOpenedRound(status);
   checkOffset(offset, roundCount, "rounds");
-  const rounds = await fetchRounds(read, roundCount - offset - PAGE_SIZE + 1, roundCount - offset);
+  const [rounds, incidents] = await Promise.all([
+    fetchRounds(read, roundCount - offset - PAGE_SIZE + 1, roundCount - offset),
+    fetchIncidents(read),
+  ]);
   const aside = createPager("rounds", offset, roundCount);
-  return [createSection("Rounds", { aside }, createRoundTable(rounds))];
+  return [createSection("Rounds", { aside }, createRoundTable(rounds, incidents))];
 }
 
 export async function renderRound({ read, status, manifest, offset, number }) {

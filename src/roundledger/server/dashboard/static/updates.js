@@ -10,7 +10,9 @@ let pendingScrollTop = null;
 function isInUse(element) {
   const selection = getSelection();
   const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
-  return isSelected || element.matches(":hover, :has(:focus-visible)");
+  // On a touch screen, `:hover` outlasts a tap.
+  const isHovered = element.matches(":hover") && !matchMedia("(pointer: coarse)").matches;
+  return isSelected || isHovered || element.matches(":has(:focus-visible)");
 }
 
 /** Identify each child by its key or label, or else by its position among those of its type. */

@@ -125,7 +125,7 @@ class StatusService:
             round_ms=state.policy.round_ms,
             successor_urls=handover.replica_urls if (handover := find_handover(state)) else (),
             useful_share=self._scan_fleet("useful_share", lambda: estimate_useful_share(state)),
-            training=summarize_training(state),
+            training=summarize_training(state, waiting_for.duration_ms if waiting_for else 0),
             stripe_moves=list_move_statuses(state.groups, self._liveness.view.move_progress),
         )
 
