@@ -5,7 +5,7 @@
 **Cause.** Nothing told senders apart.
 
 **Fix.** A report may carry a credential, and there are three ranks: the manifest's witnesses, active participants, and everybody else. A key always has a place, a false report suspends the key, and a pause
-holds back only its own rank and later ones. Participants have their own rank because colluders hold keys. One execution answers all reports of a header, and non-final rounds go first.
+holds back only its own rank ([at first also later ones](starved-reports.md)). Participants have their own rank because colluders hold keys. One execution answers all reports of a header, and non-final rounds go first.
 
 **Cost.** An idle referee spends up to a tenth of its time on each rank, instead of on all.
 

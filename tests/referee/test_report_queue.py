@@ -22,6 +22,9 @@ from tests.support.runs import derive_key, derive_seed
 RUN_ID = bytes(32)
 EXECUTION_MS = 1000
 FINAL_ROUND = 5
+ROUND_MS = 60_000
+# No round has a contribution of this host.
+ABSENT_HOST_INDEX = 2000
 WITNESS_KEY = WitnessKey("witness", derive_seed("witness"))
 KEYS = {index: derive_key("participant", index) for index in range(30)}
 MANIFEST = SimpleNamespace(extensions=ManifestExtensions(witnesses=(str(WITNESS_KEY.witness),)))
@@ -31,18 +34,23 @@ WITNESS_CREDENTIAL = format_witness_credential(
 
 
 class RecordingReports(FakeReports):
-    """Every execution reproduces its header."""
+    """Every execution reproduces its header. The search for an absent one takes `lookup_ms`."""
 
-    def __init__(self):
+    def __init__(self, lookup_ms=0):
+        self.lookup_ms = lookup_ms
         state = SimpleNamespace(
             run_id=RUN_ID,
             manifest=MANIFEST,
             position=Position(0, 0),
             final_round=FINAL_ROUND,
-            policy=SimpleNamespace(round_ms=60_000),
+            policy=SimpleNamespace(round_ms=ROUND_MS),
             active_hosts=KEYS,
             active_auditors=(),
             participants=KEYS,
+            find_contribution=lambda header: (
+                header.slot.round_number > FINAL_ROUND
+                and header.slot.host_index < ABSENT_HOST_INDEX
+            ),
         )
         super().__init__(SimpleNamespace(state=state, wait_for_index=AsyncMock()), None, (), None)
         self.host_indexes = []
@@ -51,6 +59,9 @@ class RecordingReports(FakeReports):
 
     async def _check_report(self, header):
         self.host_indexes.append(header.slot.host_index)
+        if header.slot.host_index >= ABSENT_HOST_INDEX:
+            await asyncio.sleep(self.lookup_ms / 1000)
+            return True
         await asyncio.sleep(EXECUTION_MS / 1000)
         return False
 
@@ -102,3 +113,26 @@ async def test_equal_reports_share_an_execution_and_non_final_rounds_go_first():
     await asyncio.sleep(100 * EXECUTION_MS / 1000)
     assert reports.host_indexes == [2, 1]
     assert not await reports.send_report("d", 3)
+
+
+@pytest.mark.parametrize("has_credentials", [True, False])
+@pytest.mark.parametrize(("referee_cases", "lookup_ms"), [((), 1000), (("audit",), 0)])
+def test_repeated_reports_of_absent_headers_starve_no_report(
+    has_credentials, referee_cases, lookup_ms
+):
+    async def repeat_report(reports, index):
+        credential = format_credential(RUN_ID, index, KEYS[index]) if has_credentials else ""
+        while True:
+            await reports.send_report(f"address {index}", ABSENT_HOST_INDEX + index, credential)
+            await asyncio.sleep(1)
+
+    async def scenario():
+        reports = RecordingReports(lookup_ms)
+        reports.append_case(referee_cases)
+        tasks = [asyncio.create_task(repeat_report(reports, index)) for index in range(3)]
+        await asyncio.sleep(0.5)
+        assert await reports.send_report("watcher", 1000, round_number=FINAL_ROUND)
+        await asyncio.sleep((len(tasks) + 2) * ROUND_MS / 1000)
+        assert 1000 in reports.host_indexes
+
+    run_simulated(scenario)()

@@ -40,7 +40,7 @@ from roundledger.server.waiting import ChangeNotifier
 MAX_PENDING_COUNT = 64
 # After a false report, its sender is ignored for this many round lengths.
 SUSPENSION_ROUND_COUNT = 100
-# And reports of its rank or a later one wait for this multiple of the time that the report took.
+# And reports of its rank wait for this multiple of the time that the report took.
 PAUSE_FACTOR = 9
 # A report that has had its turn for this many round lengths ranks like a hint.
 OVERDUE_ROUND_COUNT = 1
@@ -71,7 +71,8 @@ class FakeReports:
         self._credentials = CredentialVerifier(follower.state.run_id, self._find_key)
         # By sender, which is a key or an address, oldest first. Each has one at a time.
         self._pending: dict[_Rank, dict[str, Header]] = {rank: {} for rank in _Rank}
-        self._pause_end_ms = dict.fromkeys(_Rank, 0)
+        # The end of each rank's pause, or the later arrival of a report in its empty queue.
+        self._turn_ms = dict.fromkeys(_Rank, 0)
         self._suspended_until_ms: LruCache[str, int] = LruCache(MAX_TRACKED_KEY_COUNT)
         self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
@@ -88,6 +89,8 @@ class FakeReports:
         is_suspended = get_monotonic_ms() < (self._suspended_until_ms.get(sender) or 0)
         is_full = rank is _Rank.ANONYMOUS and len(pending) >= MAX_PENDING_COUNT
         if not (is_suspended or is_full or sender in pending):
+            if not pending:
+                self._turn_ms[rank] = max(self._turn_ms[rank], get_monotonic_ms())
             pending[sender] = request.header
             self._changes.notify()
         return FakeReportReply(
@@ -125,9 +128,7 @@ class FakeReports:
                 logger.info("cannot check the reported fake of %s: %s", header.slot, error)
             self._current, now_ms = None, get_monotonic_ms()
             self._remove_reports(header, is_false=is_false)
-            end_ms = now_ms + PAUSE_FACTOR * (now_ms - start_ms)
-            for later_rank in list(_Rank)[rank:]:
-                self._pause_end_ms[later_rank] = max(self._pause_end_ms[later_rank], end_ms)
+            self._turn_ms[rank] = now_ms + PAUSE_FACTOR * (now_ms - start_ms)
 
     def _find_key(self, index: ParticipantIndex) -> PublicKey | None:
         state = self._follower.state
@@ -139,22 +140,31 @@ class FakeReports:
         return _Rank.WITNESS if index >= FIRST_WITNESS_INDEX else _Rank.PARTICIPANT, f"key {index}"
 
     async def _wait_for_report(self) -> tuple[_Rank, Header]:
-        """Within a rank, non-final rounds go first, because a rollback can still undo them."""
+        """Within a rank, headers that a non-final round holds go first: a rollback can undo them."""
         await self._changes.wait_until(lambda: any(self._pending.values()), None)
-        arrival_ms = get_monotonic_ms()
         while True:
             await self._changes.wait_until(lambda: self._is_idle or not self._has_mismatch, None)
-            rank = next(rank for rank, pending in self._pending.items() if pending)
-            turn_ms = max(arrival_ms, self._pause_end_ms[rank])
-            self._overdue_ms = turn_ms + OVERDUE_ROUND_COUNT * self._follower.state.policy.round_ms
+            overdue_delay_ms = OVERDUE_ROUND_COUNT * self._follower.state.policy.round_ms
+            rank = self._select_rank(overdue_delay_ms)
+            turn_ms = self._turn_ms[rank]
+            self._overdue_ms = turn_ms + overdue_delay_ms
             delay_ms = (turn_ms if self._is_idle else self._overdue_ms) - get_monotonic_ms()
             if delay_ms <= 0:
                 break
             with suppress(TimeoutError):
                 async with asyncio.timeout(delay_ms / 1000):
                     await self._changes.wait_for_change()
-        final_round, headers = self._follower.state.final_round, self._pending[rank].values()
-        return rank, min(headers, key=lambda item: item.slot.round_number <= final_round)
+        headers = list(self._pending[rank].values())
+        return rank, next(filter(self._follower.state.find_contribution, headers), headers[0])
+
+    def _select_rank(self, overdue_delay_ms: int) -> _Rank:
+        """Return the rank with the earliest turn. Until that is overdue, higher ranks go first."""
+        now_ms = get_monotonic_ms()
+        turns_ms = {rank: self._turn_ms[rank] for rank in _Rank if self._pending[rank]}
+        earliest = min(turns_ms, key=turns_ms.__getitem__)
+        if not self._is_idle or now_ms >= turns_ms[earliest] + overdue_delay_ms:
+            return earliest
+        return next((rank for rank, turn_ms in turns_ms.items() if turn_ms <= now_ms), earliest)
 
     def _remove_reports(self, header: Header, *, is_false: bool) -> None:
         """One execution answers all reports of `header`."""
