@@ -22,12 +22,26 @@ from roundledger.network.http_connections import (
 )
 from roundledger.network.link_scheduler import LinkScheduler
 from roundledger.network.settings import HttpSettings
+from roundledger.owner.takedown.planner import MAX_REMOVAL_BYTES
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.encoding import MEBIBYTE, Message, encode
+from roundledger.protocol.orders import Order, RemoveData
 from roundledger.protocol.replies import InvalidRequestError, TooLargeError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RoundReaders
+from roundledger.server.replica.node import MAX_ORDER_REQUEST_BYTES
 from tests.fuzzing.mutations import FUZZ_SETTINGS
-from tests.network.support import ECHO, Echo, EchoService, build_credential, start_http, wait_until
+from tests.network.support import (
+    ECHO,
+    POSITION,
+    Echo,
+    EchoService,
+    build_credential,
+    start_http,
+    wait_until,
+)
+from tests.support.runs import derive_key
 
 
 class Numbers(Message, frozen=True):
@@ -125,6 +139,23 @@ def test_item_limits_admit_the_densest_orders_and_refuse_more():
         count_items(encode([0] * MAX_ITEM_COUNT))
     with pytest.raises(TooLargeError, match=f"arrays and maps.* is {MAX_CONTAINER_COUNT}"):
         count_items(encode([bytes(4 * MEBIBYTE), *[()] * MAX_CONTAINER_COUNT]))
+
+
+@pytest.mark.parametrize("round_count", [4200, 147_000])
+def test_densest_removal_order_is_accepted(round_count):
+    readers = tuple(RoundReaders(number + 1, (0,)) for number in range(round_count))
+    removal = RemoveData(NO_REMOVED_CHUNKS, readers)
+    assert len(encode(removal)) <= MAX_REMOVAL_BYTES
+    request = OrderRequest(derive_key("owner").sign(bytes(32), Order(1, removal)))
+
+    async def scenario():
+        service, handler = EchoService(), AsyncMock(return_value=SUBMIT_ORDER.reply_type(POSITION))
+        service.bind(SUBMIT_ORDER, handler, max_request_bytes=MAX_ORDER_REQUEST_BYTES)
+        async with start_http(service=service) as fixture:
+            await fixture.call(SUBMIT_ORDER, request)
+        assert handler.await_args.args[0].order.body.action.readers == readers
+
+    uvloop.run(scenario())
 
 
 def test_error_reply_is_short_and_does_not_keep_its_request(monkeypatch):

@@ -15,6 +15,8 @@ MAX_ITEM_COUNT = 2**21
 MAX_CONTAINER_COUNT = 2**18
 BASE_CONTAINER_COUNT = 4608
 BYTES_PER_CONTAINER = 8
+# With `Route.has_dense_body`. A removal lists a round with one reader as 2 arrays in 6 bytes.
+DENSE_BYTES_PER_CONTAINER = 3
 # Every body up to this size is within the limits.
 MAX_UNSCANNED_BYTES = BASE_CONTAINER_COUNT
 
@@ -52,11 +54,13 @@ def _scan_items(data: NDArray[np.uint8]) -> tuple[int, int]:
 _scan_kernel = Kernel(_scan_items, boundscheck=True, nogil=False)
 
 
-def count_items(body: Buffer) -> int:
+def count_items(body: Buffer, *, is_dense: bool = False) -> int:
     """Return the count of values in `body`, or raise `TooLargeError`. It allocates no value."""
     data = np.frombuffer(memoryview(body).toreadonly(), np.uint8)
     item_count, container_count = _scan_kernel(data)
     max_count = min(BASE_CONTAINER_COUNT + len(data) // BYTES_PER_CONTAINER, MAX_CONTAINER_COUNT)
+    if is_dense:
+        max_count = BASE_CONTAINER_COUNT + len(data) // DENSE_BYTES_PER_CONTAINER
     if item_count > MAX_ITEM_COUNT:
         raise TooLargeError(f"the body has {item_count} values; the limit is {MAX_ITEM_COUNT}")
     if container_count > max_count:

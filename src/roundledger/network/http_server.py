@@ -341,7 +341,8 @@ class HttpServer:
         try:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
-            request = await body.read_request(endpoint.request_type)
+            is_dense = endpoint.route is not None and endpoint.route.has_dense_body
+            request = await body.read_request(endpoint.request_type, is_dense=is_dense)
             page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:

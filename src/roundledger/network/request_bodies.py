@@ -57,7 +57,7 @@ class RequestBody:
         for holder, byte_count in self._grants:
             self._share.release(holder, byte_count)
 
-    async def read_request(self, request_type: type[Any]) -> Any:
+    async def read_request(self, request_type: type[Any], *, is_dense: bool) -> Any:
         """A body's size does not bound its cost: millions of tiny values decode slowly."""
         connection, byte_count = self._connection, self._byte_count
         body = await connection.read_body(byte_count)
@@ -66,7 +66,7 @@ class RequestBody:
         scheduler = connection.traffic_class.scheduler
         if not scheduler.try_start_turn(connection.address):
             await scheduler.wait_for_turn(connection.address, is_continuation=True)
-        item_count = count_items(body) if byte_count > MAX_UNSCANNED_BYTES else 0
+        item_count = count_items(body, is_dense=is_dense) if byte_count > MAX_UNSCANNED_BYTES else 0
         if item_count > MAX_UNMETERED_ITEM_COUNT:
             self._reserve_values(item_count * BYTES_PER_DECODED_ITEM)
             if byte_count > SMALL_BODY_BYTES:

@@ -95,6 +95,8 @@ class Route:
     yields_to_rounds: bool = False
     # The request must name its protocol version, because a wrong one could convict its sender.
     needs_version: bool = False
+    # A valid body can consist of many short arrays. Only `max_request_bytes` caps their count.
+    has_dense_body: bool = False
 
     @property
     def precedes_readers(self) -> bool:

@@ -167,5 +167,5 @@ SUBMIT_ORDER = Endpoint(
     OrderRequest,
     Reply,
     "Apply an order that the owner signed.",
-    Route(NodeRole.REPLICA, "POST", "/v1/orders"),
+    Route(NodeRole.REPLICA, "POST", "/v1/orders", has_dense_body=True),
 )
