@@ -140,7 +140,7 @@ class FakeReports:
         return _Rank.WITNESS if index >= FIRST_WITNESS_INDEX else _Rank.PARTICIPANT, f"key {index}"
 
     async def _wait_for_report(self) -> tuple[_Rank, Header]:
-        """Within a rank, headers that a non-final round holds go first: a rollback can undo them."""
+        """Within a rank, contributions to non-final rounds go first: a rollback can undo them."""
         await self._changes.wait_until(lambda: any(self._pending.values()), None)
         while True:
             await self._changes.wait_until(lambda: self._is_idle or not self._has_mismatch, None)
