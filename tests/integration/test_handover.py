@@ -13,6 +13,8 @@ from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import open_session
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.server.ledger_identity.markers import write_stamp
+from roundledger.storage.disk import FileDisk
 from roundledger.training.aggregation import StripeState
 from roundledger.verify.exporting.export_directory import open_export
 from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
@@ -74,6 +76,9 @@ def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
     shutil.unpack_archive(RELEASES_DIRECTORY / "0.1.0-interrupted.tar.xz", tmp_path)
     old, new = tmp_path / "run", tmp_path / "next"
     key = ("--owner-key", (tmp_path / "owner-key.txt").read_text())
+    # An upgrade leaves the directories in place, whereas unpacking has made them copies.
+    for path in old.glob("nodes/replica-*/data"):
+        write_stamp(FileDisk(path))
     with start_cluster(old) as old_cluster:
         urls = tuple(old_cluster["node_urls"][f"replica-{index}"] for index in range(3))
         invitation = replace(
