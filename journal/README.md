@@ -189,11 +189,18 @@ Each entry records one problem, the options with their numbers, and what failed.
 
 ### Restores, hand-overs and successors
 
+- [The alert missed a restored run's first advisory](advisory-alert-of-a-successor.md)
 - [`submit --sign-again` replaced a newer key by an older one](age-of-restored-rotations.md)
 - [`fetch` missed an ancestor's withdrawal after one of its machines was reused](ancestor-on-a-reused-machine.md)
+- [A hand-over refused the applications that waited with an expired link](applications-of-an-expired-link.md)
 - [A restored run drew from published beacon values](beacon-after-a-restore.md)
 - [An audit of choice after a restore convicted its honest auditor](chosen-audit-after-restore.md)
+- [A closing statement admitted checkpoints that only replaced keys certify](closing-statements-and-replaced-keys.md)
 - [What `init --from` and `hand-over` took from a parent](continued-checkpoints.md)
+- [A copy from before the upgrade forked a final round](copies-without-a-stamp.md)
+- [Five gaps in what a successor inherits](erased-chunks-of-successors.md)
+- [A successor did not know which of its data was erased](erased-data-in-successors.md)
+- [An added dataset or a repeated `backup` made a run unrestorable](failed-backup-after-added-data.md)
 - [`follow_entries` joined two histories](followed-entries-after-restore.md)
 - [Volunteers failed to follow a hand-over](following-hand-overs.md)
 - [A forked ancestor blocked every download of its successor](forked-ancestors.md)
@@ -207,27 +214,44 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A hand-over from an earlier round ignores later challenges](later-challenges-at-a-hand-over.md)
 - [Lost and forked ledgers](lost-and-forked-ledgers.md)
 - [The documented steps after a majority had followed a backup did not work](majority-on-a-backup.md)
+- [With an old copy of its key, a volunteer took its probation for a ban](old-copy-took-probation-for-ban.md)
 - [Commands during and after a hand-over missed the other run](orders-around-a-hand-over.md)
 - [A paused successor took the volunteers of a restored run](paused-successor.md)
+- [After a restore, one banned invite ended every start of `join`](refused-key-ended-other-invites.md)
+- [`reinstate` succeeded without effect for a key that had not followed](reinstate-before-following.md)
 - [A replica that followed a backup blocked the genuine ledger](replica-that-followed-a-backup.md)
+- [A successor lost its parent when all known replicas were replaced](replicas-that-a-successor-missed.md)
 - [Volunteers waited for a successor that a restore had undone](restore-before-hand-over.md)
+- [`restore` closed a live run, and replaced a closing statement by an older one](restore-closed-a-live-run.md)
+- [`restore` disowned final rounds that its sources held](restore-disowned-final-rounds.md)
+- [`restore --draft` stopped the original run](restore-draft-held-the-run.md)
 - [What a restore leaves open](restore-limits.md)
+- [`restore` lost amendments, the optimizer's state, credit and probations](restore-lost-known-state.md)
+- [`restore` lost the orders after its newest ledger](restore-lost-later-orders.md)
+- [`restore` and `backup` failed although their sources sufficed](restore-refused-sufficient-sources.md)
+- [`restore` signed another release of a plug-in](restore-signed-another-release.md)
+- [`restore` applied the forged entries of another party's export](restore-trusted-forged-exports.md)
 - [An ancestor that had lost its last round passed for an outage](restored-ancestor.md)
 - [Restoring a dependency let a cheater escape](restored-dependency-between-trials.md)
 - [`invite` repeated an index after a restore](restored-invite-indexes.md)
 - [A reader overturned the owner's orders after a restore](restored-order-numbers.md)
 - [`amend add-referee` reused an index after a restore](restored-referee-indexes.md)
 - [With retention, a restored round kept its updates until a restart](restored-round-not-pruned.md)
+- [A second closing statement removed a withdrawal](second-closing-statement.md)
 - [`fetch` accepted a withdrawn lineage over a slow link](slow-ancestors.md)
+- [A snapshot of all machines forked rounds that the archive held](snapshots-of-all-machines.md)
 - [A successor's servers differed from the old run's](successor-cluster-settings.md)
+- [A successor had no archive if one aggregator was tuned differently](successor-dropped-the-archive.md)
 - [`hand-over` put the successor on a proxy](successor-on-a-proxy.md)
 - [`hand-over` put the successor on retired machines](successor-on-retired-machines.md)
 - [A running volunteer did not follow a successor on its run's own ports](successor-on-the-old-ports.md)
+- [A restored run on the lost run's machines opened no round](successor-over-old-directories.md)
 - [What a hand-over dropped of its participants](successor-participants.md)
 - [A restore convicted, stalled or ended running volunteers](volunteers-after-restore.md)
 
 ### Removed and excluded data
 
+- [`data add` made the held-out files training data](added-data-repeats.md)
 - [A carriage return hid an excluded document](carriage-returns.md)
 - [The dataset mirror got passwords and chose what volunteers request](dataset-mirror-client.md)
 - [One error of the dataset mirror failed a download, and a silent one starved a host](dataset-mirror-outages.md)
@@ -235,12 +259,14 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`--document` missed copies, and successors trained on excluded data](document-search.md)
 - [A successor trained on an excluded document](excluded-documents.md)
 - [One replica's short list of exclusions convicted volunteers](exclusions-second-replica.md)
+- [One large exclusion blocked every later removal](large-exclusion-blocked-removals.md)
 - [Many excluded ranges blocked the referee](many-excluded-ranges.md)
 - [A slow link got no chunk from the dataset mirror](mirror-on-a-slow-link.md)
 - [A successor published a `--bytes` range once the parent had stopped](named-ranges-without-servers.md)
 - [`submit` logged a removal with the readers of a lost history](outdated-removal-readers.md)
 - [A parallel read hid an outage of the dataset mirror](parallel-mirror-reads.md)
 - [A removal during an export ends it with status 1](removal-during-an-export.md)
+- [A removal of data discarded the audits of a convicted key's final work](removal-of-pending-audits.md)
 - [`data remove` filled the disks for good](removal-on-a-short-disk.md)
 - [An aggregator's list of removed chunks outlived its ledger](removal-without-ledger.md)
 - [A removal could make a loss in the archive permanent](removed-data-and-archive.md)
@@ -253,7 +279,9 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A successor's shards replaced its parent's on the mirror](shared-dataset-mirror.md)
 - [A header of a lost history convicted its honest signer](signed-exclusions.md)
 - [Hashes of excluded documents on the aggregators](stored-fingerprints.md)
+- [A takedown in a new successor missed the inherited datasets](takedown-before-inherited-orders.md)
 - [A takedown searched for another field than the run's](takedown-text-field.md)
+- [A Llama's fraud proof held the training tokens](tokens-in-fraud-proofs.md)
 - [Exclusions that the parent's ledger does not list](unlisted-exclusions.md)
 
 ### Plug-ins and installations
@@ -263,21 +291,28 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A host that flushed subnormal floats was convicted](floating-point-mode.md)
 - [Duplicate or Latin-1 package metadata defeated the comparison of dependencies](irregular-package-metadata.md)
 - [A conda package that a plug-in imported late had no digest](late-conda-dependencies.md)
+- [With NumPy 2.5, no server started](numpy-array-alias.md)
 - [A plug-in can convict an honest host](plugin-convictions.md)
 - [Errors of a plug-in that held finality for good](program-errors-that-held-finality.md)
 - [The release check mishandled errors and missing files](release-check-errors.md)
 - [A volunteer that installed the successor's release was convicted](release-installed-while-running.md)
 - [A replaced dependency, compiled module or data file convicted an honest volunteer](replaced-dependencies.md)
+- [The volunteer's service worked during a pause, outside its hours, or on another GPU](service-misses-its-settings.md)
 - [Ctrl-C did not stop a volunteer during its self-test](stop-during-self-test.md)
 - [A change that raised no audit event convicted a running volunteer](unobserved-file-reads.md)
 - [With a full state directory, a plug-in's host equivocated](unrecorded-header.md)
 - [`replay` of 0.1.0 refuses a correct certificate](voided-passes-and-release-0.1.0.md)
 - [Nodes imported modules from the working directory](working-directory-imports.md)
+- [A referee with a wrong installation of a plug-in convicted honest keys](wrongly-installed-referee.md)
 
 ### Exports and verification
 
+- [A model card stated local steps that no contribution had](amended-steps-in-model-cards.md)
 - [Wrong counts in certificates](certificate-counts.md)
+- [A verified checkpoint pointed to remote code](code-keys-of-a-configuration.md)
+- [Proofs, rankings and successors disagreed about credit after a proved fake](credit-of-proved-fakes.md)
 - [Two documented ways to export failed](documented-export-calls.md)
+- [`/v1/evidence` had no answer for some rollbacks](evidence-of-a-presumption.md)
 - [No export ended after a group's loss in a run with a caught cheater](export-after-group-loss.md)
 - [Replay skipped the audit draws](export-draw-coverage.md)
 - [`export` deleted other files through a link](export-foreign-files.md)
@@ -286,16 +321,29 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`export` trusted its unsigned index](export-trusted-index.md)
 - [`export` took an outage of the archive for a missing sum](export-without-sums.md)
 - [The independent verifier refused genuine exports](independent-verifier-convictions.md)
+- [The Node.js verifier refused correct runs](independent-verifier-gaps.md)
 - [An advisory raised no alert](missed-advisory-alert.md)
 - [Genuine checkpoints were refused, or called diverged](model-card-comparison.md)
+- [Six commands had six rules for exit status 0](one-exit-status.md)
 - [`replay` held one execution per thread](replay-execution-memory.md)
 - [`replay` refused a genuine export of a plug-in at random](replay-hash-seeds.md)
 - [`replay` named no conviction after a pardon](replay-pardons.md)
 - [`replay` mixed two rounds in one report](replay-report-round.md)
 - [Commands and files omitted an advisory that they knew](reported-advisories.md)
+- [Other runs' keys convicted honest keys](reports-of-unrelated-runs.md)
+- [An interrupted first export started again at entry 1](resumed-ledger-downloads.md)
 - [`fetch` and `init` deleted a user's `.incomplete`](staging-directory-name.md)
 - [A killed `export` did not resume in a container](temporary-names-in-a-container.md)
+- [`fetch` failed with two lists of witnesses](two-lists-of-witnesses.md)
 - [Two invalid arguments raised undocumented errors](unchecked-export-arguments.md)
+- [Old replies passed for current ones](unsigned-answers.md)
+- [A watcher reported its fakes to a removed referee](watcher-reports.md)
+- [A watcher left its retries to its caller](watcher-retries.md)
+- [A watcher dropped samples silently, or never finished them](watcher-samples.md)
+- [A watcher moved to a successor without the old run's last rounds](watcher-skipped-rounds.md)
+- [A restarted witness cosigned the round that it had found false](witness-forgot-its-finding.md)
+- [What readers and witnesses still cannot check](witness-limits.md)
+- [A plain watcher made a copy of a witness's directory pass as the original](witness-stamp-renewed-by-plain-watcher.md)
 
 ### The archive and aggregators
 
@@ -308,8 +356,16 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [One member uploads each object after an outage of the archive](archive-takeovers.md)
 - [The archive lost two missed fakes](archived-round-backups.md)
 - [The archive lost a missed fake](archived-round-parities.md)
+- [A removed replica predicted every audit](beacon-of-a-removed-replica.md)
 - [Backups that could not be evicted stopped the run](blocked-evictions.md)
 - [A replaced aggregator called itself complete too early](complete-replacement.md)
+- [A move never ended after the loss of its source and its target](conclusive-answers-during-a-move.md)
+- [`declare-lost` missed an aggregator that was ahead](declaration-missed-an-aggregator.md)
+- [`declare-lost` waited for a removed aggregator](declaration-with-former-groups.md)
+- [An old `node.toml` gave up a round's only backup](default-backup-eviction.md)
+- [One outage ended the archiving of states on some stores](deletion-of-an-absent-object.md)
+- [Non-final rounds took every file descriptor](descriptor-reserve.md)
+- [A timeout or a lost object pruned a round that retention keeps](early-sum-adoption.md)
 - [A substitute's second header convicted nobody once its host was convicted](equivocation-on-a-struck-slot.md)
 - [A short disk evicted the backup of a round with a damaged block](eviction-of-a-damaged-round.md)
 - [A referee's restart lost its proof of a final fake](fakes-found-by-a-repair.md)
@@ -319,18 +375,25 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A hanging archive stopped the repair of non-final rounds](hanging-archive-and-open-rounds.md)
 - [Nothing maintained a backup once it was the only copy](last-copies-of-a-sum.md)
 - [One missing delta in the archive kept a lost group from rebuilding](lost-delta-after-group-loss.md)
+- [An aggregator's work was quadratic in its stripes](many-stripes.md)
+- [A move never ended while its group lacked a round](moves-with-lost-rounds.md)
+- [A balance put two members of a group on one machine](order-of-a-stripes-moves.md)
 - [No scrubber read the copies of a partly copied round](partly-copied-rounds.md)
 - [An aggregator asked for a payload that its full disk could not take](payload-requested-for-a-full-disk.md)
 - [`plan` omitted the parities](plan-omitted-parities.md)
 - [`export` omitted a round's sum on one member's word](pruned-on-one-members-word.md)
 - [Retention keeps a round's sum](pruned-round-sums.md)
+- [The repair of an empty disk ranked all missing rounds for each batch](quadratic-repair-ranking.md)
 - [Aggregators erased intact updates after a passing read error](read-outages.md)
+- [Aggregators stalled for the square of the fleet after a recomputation](recomputed-round-costs.md)
 - [Newly found losses starved the repairs that had begun](repair-order-after-archive-loss.md)
 - [A waiting repair downloaded its whole round again and again](repeated-archive-downloads.md)
 - [A loss in the archive, together with a further fault](replacements-and-archive-losses.md)
+- [A second drain undid the first](second-drain.md)
 - [Repair after a large loss in the archive filled the disks](short-disk-after-archive-loss.md)
 - [Space that a short disk could not get back](short-disk-after-rollback.md)
 - [A peer's short range crashed a healthy aggregator](short-range-from-a-peer.md)
+- [A SIGHUP for a node's unit ended its gateways](sighup-and-gateways.md)
 - [A parity that every member had skipped was never built](skipped-parities.md)
 - [A lagging aggregator answered `stored` for an accepted upload](stored-after-accepted.md)
 - [A struck fake was given up while its only holder restarted](struck-fake-on-a-silent-member.md)
@@ -339,15 +402,20 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Replies that an aggregator used without a check](unchecked-peer-replies.md)
 - [Hosts waited for good for a lost abandoned delta](undoing-lost-deltas.md)
 - [Updates were named only by their sum](updates-named-by-sum.md)
+- [One wrong value in an aggregator kept a third of the hosts out of every round](wrong-refusals-of-an-aggregator.md)
 - [One wrong value in a repair stopped the referee](wrong-values-in-repairs.md)
 
 ### Audits and referees
 
 - [The leader and the referee ignored `amend timing`](amended-timing-in-leader-and-referee.md)
+- [One anonymous report stopped a replica](anonymous-reports.md)
 - [`audit --round` denied a fake that the referee had proved](audit-of-a-convicted-host.md)
 - [Auditors that do not audit, and keys that get no audits](auditors-that-do-not-audit.md)
+- [An audit on a lost base stopped finality for good](audits-on-a-lost-base.md)
+- [A recomputed round never sealed although an honest key could work](blocked-recomputation.md)
 - [The history checker rejected a correct `invalid`](challenge-of-a-damaged-header.md)
 - [`audit --round` gave no verdict, or a wrong one](challenge-outcomes.md)
+- [One false challenge made a run with two work levels unreplayable](claim-signature-suffix.md)
 - [A leader with a wrong state revealed a secret early](confirmed-reveals.md)
 - [A pardon lowered the counter of convictions](conviction-counter.md)
 - [A lying challenger escaped if its partner copied its result](copied-challenges.md)
@@ -356,16 +424,21 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A key's 65th equivocation was dropped](deferred-suspicions.md)
 - [A round became final while the repeat that exposed a colluder was in dispute](dispute-of-abandoned-work.md)
 - [One wrong value in the leader made a ledger fail its replay](draw-inputs.md)
+- [With a slow referee, a key on probation never returned](endless-trials.md)
 - [Clones of an honest key were convicted on a random slot](equivocation-on-a-varying-slot.md)
+- [Safety depended on the fleet's idle time](every-pass-repeated.md)
 - [An aggregator dropped evidence of equivocation](evidence-after-pardon.md)
+- [A busy referee let the passer of a presumed fake escape](expiring-presumed-passes.md)
 - [Final fakes made the referee distrust itself](final-fakes-as-references.md)
 - [A scripted forger equivocated by accident](forger-that-equivocated.md)
+- [A header of the other work level hid an equivocation](header-of-the-other-level.md)
 - [An earlier conviction hid a false pass](hidden-false-passes.md)
 - [A late pass of a fake convicted nobody](late-duplicate-passes.md)
 - [Two late headers convicted nobody in a plug-in's run](late-equivocations.md)
 - [A faulty referee convicted every key once all rounds were final](mass-conviction-in-an-idle-run.md)
 - [An added referee could not move, and `plan` accepted edits that the run ignores](moved-referee.md)
 - [Proved offences that convicted nobody](offences-after-pardons.md)
+- [A false challenge or an equivocation did not ban a key whose probation was pending](offences-during-a-pending-probation.md)
 - [Two values of `HTTPS_PROXY` did not work](proxies-with-tls-or-unicode-passwords.md)
 - [A removal erased the inputs of a fake that a repair had found](rechecks-of-suspected-fakes.md)
 - [A long backlog blocked the referee's event loop](referee-backlog.md)
@@ -377,17 +450,27 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A wrong referee's refusal ended a round's repair](refusals-of-a-wrong-referee.md)
 - [An unchecked fake convicted a pardoned key again](replayed-abandoned-headers.md)
 - [Replayed challenges and equivocations](replayed-statements.md)
+- [Many addresses could delay a true report of a fake](report-queue.md)
+- [An amendment shortened the challenge window of committed rounds](shortened-challenge-window.md)
+- [One colluder could end the audit of a convicted key's final fake](single-pass-final-audits.md)
 - [Starting a slot beside an audit's step (failed attempt)](slot-beside-an-audit-step.md)
 - [An auditor uploaded an update](slot-offered-to-an-auditor.md)
+- [Why seed 52001615 exceeded the simulator's limit on progress](slow-finality-of-one-seed.md)
+- [A failover dropped the spare audits](spares-after-a-failover.md)
+- [Reports of absent headers starved a watcher's true report](starved-reports.md)
 - [Suspected fakes kept the referee from getting a reference](suspected-fakes-without-references.md)
 - [A test needed one fake to escape the sample](timed-fakes-and-the-sample.md)
 - [One transient error convicted an honest auditor](transient-audit-error.md)
+- [One wrong value in a referee logged wrong losses and paused the run](unconfirmed-losses.md)
 - [Two equivocations that no design proves](unproved-equivocations.md)
 - [A referee's wrong installation ended the wait for its verdict](verdicts-during-a-mismatch.md)
 - [In a version 1 run, an amended audit policy applies to the open round](version-1-policy-amendments.md)
 - [One entry reassigned a whole backlog of audits](version-1-reassignment.md)
 - [Silent auditors limited a sampled version 1 run to one coverage audit in 40 round lengths](version-1-silent-auditors.md)
 - [A varying slot stopped a version 1 run for good](version-1-varying-slots.md)
+- [Replicas counted all voided passes again for each certificate](voided-pass-counts.md)
+- [One wrong value in a referee's program struck honest work](wrong-program-in-a-referee.md)
+- [One wrong run id convicted an honest host](wrong-run-id-in-a-referee.md)
 
 ### Replicas
 
@@ -396,19 +479,26 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A failed write of a follower's anchor was not repeated](anchor-write-not-repeated.md)
 - [The page cache answered the probe of a failed volume](cached-read-probe.md)
 - [A rollback multiplied a client's copies of the weights](client-weights-memory.md)
+- [A waiting `servers promote` never ended](concurrent-promotions.md)
 - [One replica's wrong history stayed in a healthy aggregator](confirmed-final-rounds.md)
+- [One flipped bit in `node-orders` kept a node out for good](damaged-node-orders.md)
 - [A restart truncated a segment that had been repaired](damaged-segment-header.md)
 - [Release 0.2.0 accepted upgraded replica directories](downgraded-replicas.md)
 - [A failed mount at the first upgraded start began a second ledger](failed-mount-at-an-upgrade.md)
 - [A recovery acknowledged records whose only sync had failed](failed-write-back.md)
 - [A replica called intact log entries damaged](false-report-of-a-damaged-entry.md)
+- [Five servers stopped after two failures](five-machines-with-three-copies.md)
+- [A run with one replica could not add another](growing-a-single-replica.md)
 - [Handovers and suspensions under overload](handovers-under-overload.md)
 - [A replica whose reads hung kept its volunteers](hanging-log-read.md)
 - [An I/O error in the history ended a replica at its start](history-errors-at-start.md)
 - [Records that moved to another index](history-record-positions.md)
 - [Intermittent read errors erased committed entries on every replica](intermittent-read-errors-on-replicas.md)
+- [Repeating an interrupted `servers add` admitted two nodes](interrupted-addition.md)
 - [Old replies, short forks and replaced keys passed online checks](ledger-notices.md)
 - [An outage of the replicas' disks closed challenge windows](ledger-time-during-disk-outages.md)
+- [What no check of a wrong result can do](limits-of-wrong-value-checks.md)
+- [One replica's clock decided whether a link had expired](link-expiry-by-one-clock.md)
 - [A replica without the current beacon chain stopped the run](missing-replica-keys.md)
 - [One failing machine stopped the run](one-failing-machine.md)
 - [One replica's wrong value restarted a healthy referee](one-rejection-of-a-provisional-anchor.md)
@@ -416,6 +506,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Attempts to reproduce overload and memory growth](overload-and-memory-checks.md)
 - [Two followers granted each other's pre-vote](pre-vote-ties.md)
 - [Nodes wrote into another directory after a mount or an unmount](replaced-data-directory.md)
+- [After a power cut, a replaced machine copied the whole ledger](replacement-after-a-power-cut.md)
 - [A replaced replica counted as complete too early](replica-copy-metrics.md)
 - [A replica without free inodes was never suspended](replica-without-inodes.md)
 - [One wrong value in a replica or a follower](replica-wrong-values.md)
@@ -427,7 +518,11 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A suspension that could not commit blocked two healthy replicas](uncommitted-suspension.md)
 - [Nothing reported a replica whose history directory failed](unreported-history-errors.md)
 - [Leads about audits and finality that showed no bug](unreproduced-ledger-leads.md)
+- [A power cut emptied an added replica's beacon key](unsynced-files-of-an-added-node.md)
+- [One failure during a promotion stopped the run](voter-lost-during-a-promotion.md)
+- [Each conviction read the whole history, and withheld certificates meanwhile](work-index.md)
 - [Wrong counters, settings and keys](wrong-counters.md)
+- [One wrong value in the leader made a ledger that never replays](wrong-draws-of-a-leader.md)
 - [More seeds with wrong values](wrong-value-seeds.md)
 
 ### Volunteers and the network
@@ -435,10 +530,15 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Clients ignored `amend timing`](amended-timing-in-clients.md)
 - [Clients believed another run, and exited at another role](answers-of-another-run.md)
 - [`join_run` exceeded its CPU limit](api-thread-pools.md)
+- [An approved applicant ended after a restart or with a full disk](applicant-lacked-recoveries.md)
 - [A host missed every round beside one paused replica](calls-cancelled-before-their-hedge.md)
 - [Four sentences about clients, and a lead about the download limit](client-promises.md)
 - [Confirming the exclusions cost hosts on slow links their rounds](confirmation-before-computing.md)
+- [A dozen idle addresses held every connection](connection-eviction.md)
+- [Bodies that took seconds to decode](decoding-limits.md)
 - [`--download-mbit` let 8 MiB arrive at the link's speed](download-limit-bursts.md)
+- [Error replies repeated the request](error-reply-size.md)
+- [One address's reads stopped certificates and notices](fair-read-queues.md)
 - [A first `join` failed on a full home directory](first-join-on-a-full-home.md)
 - [Three gaps in the checks of exports and the search for documents](gaps-in-downloads-and-searches.md)
 - [`in_progress` cut off a plain download](in-progress-within-a-body.md)
@@ -446,18 +546,24 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A lapsed volunteer that returns alone](lapsed-volunteer-alone.md)
 - [Slow senders delayed the owner's large orders](large-orders-behind-slow-senders.md)
 - [Three leads on clients](leads-on-clients.md)
+- [A mirror's replies could end a volunteer](mirror-replies.md)
 - [Hosts that were fast enough missed rounds](missed-rounds-of-fast-hosts.md)
 - [One silent aggregator hid the others' `not_found`](not-found-beside-a-silent-node.md)
 - [A nearly full state directory kept its partial snapshot](partial-snapshot-on-a-full-disk.md)
 - [A node logged `RuntimeError` from `_write_frame`](ping-on-a-closed-transport.md)
+- [Long polls reached a proxy's timeout](polls-behind-proxies.md)
 - [Four reads ignore `min_log_index` and `epoch`](reads-without-a-position.md)
 - [The documented cache hid `in_progress` from readers](rebuilds-behind-a-cache.md)
 - [A repeated upload got `stale_base` although it kept its slot](retries-at-learning-rate-zero.md)
 - [`export` gave up while a healthy aggregator was sending](retry-timeout-during-a-transfer.md)
+- [One slow reader lowered every download's rate](slow-reader-link-estimate.md)
 - [`fetch --round` of a large model gave up during the rebuild](slow-rebuilds.md)
 - [A snapshot of a lost history displaced the final one](snapshot-of-lost-history.md)
 - [A proxy with TLS that closes a tunnel makes a volunteer print tracebacks](tls-proxy-tracebacks.md)
+- [Turns for uploads sustained themselves on idle links](turns-for-small-uploads.md)
+- [A volunteer exceeded the memory with which it was admitted, or leaked it](volunteer-exceeds-its-memory.md)
 - [`join` and `audit` ended wrongly](volunteer-exit-status.md)
+- [Granting memory was quadratic in the waiting addresses](waiting-addresses.md)
 
 ### Tests and checkers
 
@@ -466,6 +572,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`loadtest` reported a false violation for a pretrained model](checker-initial-weights.md)
 - [The demo convicted without naming the false operation](demo-without-a-fraud-proof.md)
 - [A test of body scheduling depended on CPU time](flaky-body-limit-test.md)
+- [Which admitted faults are limits, and which are open bugs](limits-and-open-bugs.md)
 - [`loadtest` failed in a run with retention](loadtest-retention.md)
 
 ### Commands, orders and keys
@@ -480,9 +587,12 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A confirmed order became unconfirmed again after a power loss](confirmed-order-after-a-power-loss.md)
 - [The credit of a participant who had yet to enroll was `invalid`](credit-before-enrollment.md)
 - [The dashboard misreported incidents](dashboard-incidents.md)
+- [The default start and end tokens of Transformers](default-delimiters.md)
+- [The limit on arrays refused a valid removal](dense-orders.md)
 - [A removal and a hand-over did not wait for rechecks](due-rechecks.md)
 - [A fraud proof kept removed data](fraud-proofs-with-training-data.md)
 - [Three gaps of the key generations](gaps-of-key-generations.md)
+- [A small last file was held out entirely](held-out-last-file.md)
 - [Replacing the replicas one by one lost the invite count](invite-count-of-a-replacement.md)
 - [`invite` signed useless invites for a run that had ended](invites-of-an-ended-run.md)
 - [A restored run directory brought a leaked peer key back](key-generations.md)
@@ -490,21 +600,27 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [Six leads on the owner's commands](leads-on-owner-commands.md)
 - [What an old directory or an earlier run left behind](leftovers-of-earlier-runs-and-backups.md)
 - [`up` stopped healthy nodes, stopped supervising, and left a worker behind](local-supervision.md)
+- [The dashboard misled in several states](misleading-dashboard-states.md)
 - [`init` signed model files that Transformers cannot read](model-files-with-a-byte-order-mark.md)
 - [`init` trained another model or text than it was given](model-import.md)
 - [Two leads that showed no bug](offline-orders-and-forged-markers.md)
 - [A reader submitted lost orders after a restore](order-authorizations.md)
 - [Refused orders that applied, and applied orders that failed](order-outcomes.md)
 - [`submit --sign-again` refused an earlier release's rotation](overtaken-rotation-of-an-earlier-release.md)
+- [`init` signed a Parquet file whose checksum showed damage](parquet-page-checksums.md)
 - [`plan` counted no space for rollbacks](plan-omitted-rollbacks.md)
 - [Orders that replicas refuse](refused-orders.md)
 - [Two faults of a command that repeats an unconfirmed order](repeated-unconfirmed-orders.md)
 - [A replaced server certificate stayed valid](replaced-server-certificates.md)
 - [A rolling restart could not go on after a change of name](restart-order-after-a-rename.md)
+- [`amend keys` in another copy of the run directory locked out added nodes](rotation-in-another-copy.md)
+- [Commands misjudged the run file](run-file-edits.md)
 - [An amended schedule applied late](schedule-amendment-start.md)
 - [`submit --sign-again` and key rotations](signing-orders-again.md)
 - [`up` waited silently for replicas without their ledger](silent-up-without-a-ledger.md)
+- [Chat transcripts were trained with their special tokens spelled as text](special-tokens-in-documents.md)
 - [An interrupted `init` of an earlier release left keys behind](staged-run-of-an-earlier-release.md)
 - [A replica that had been cut off vouched for a restored ledger](stale-verification.md)
 - [One unreadable file left a referee ready but idle](unreadable-suspect-cases.md)
 - [A power cut after a deployment left empty node directories](unsynced-deployment.md)
+- [`up` sometimes said that a held replica was not ready](up-warned-of-a-held-ledger.md)
