@@ -378,6 +378,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [An aggregator's work was quadratic in its stripes](many-stripes.md)
 - [A move never ended while its group lacked a round](moves-with-lost-rounds.md)
 - [A balance put two members of a group on one machine](order-of-a-stripes-moves.md)
+- [The history checker missed every outage of a run with a move](outages-after-a-move.md)
 - [No scrubber read the copies of a partly copied round](partly-copied-rounds.md)
 - [An aggregator asked for a payload that its full disk could not take](payload-requested-for-a-full-disk.md)
 - [`plan` omitted the parities](plan-omitted-parities.md)

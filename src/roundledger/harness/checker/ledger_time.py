@@ -64,14 +64,19 @@ class LedgerTimeChecker:
         return outages
 
     def _stops_group(self, fault: FaultRecord) -> bool:
-        """Faults have no log index, so this must hold whichever moves had happened."""
+        """Faults have no log index, so this must hold in every state that the calls allow."""
+        states, end_seconds = self._timeline.states, fault.end_seconds or math.inf
+        earlier = [i for i, time in self.first_seen_seconds.items() if time < fault.start_seconds]
+        later = [i for i, time in self._lower_bounds.items() if time > end_seconds]
+        first_index = min(max(earlier, default=0), len(states) - 1)
+        stop_index = max(min(later, default=len(states)), first_index + 1)
         return all(
             any(
                 len(set(group.members).difference(fault.target_names))
                 < compute_majority(len(group.members))
                 for group in groups
             )
-            for groups in {state.terms.groups for state in self._timeline.states}
+            for groups in {state.terms.groups for state in states[first_index:stop_index]}
         )
 
 
