@@ -168,6 +168,39 @@ async def test_declaration_waits_for_the_aggregators(cluster):
         await declare(cluster, 2)
 
 
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_declaration_counts_no_position_from_before_the_survivors_absence(fault):
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        await cluster.finalize_rounds(1)
+        await asyncio.sleep(1.25)
+        leader = next(name for name in cluster.replica_names if cluster.nodes[name].log.is_leader)
+        restored, lost = (name for name in cluster.replica_names if name != leader)
+        image = cluster.disks[restored].copy_image()
+        aggregator_names = [f"aggregator-{index}" for index in range(3)]
+        if fault == "pause":
+            cluster.processes[leader].pause()
+        else:
+            cluster.network.partition([leader], [restored, lost])
+            await asyncio.sleep(3)
+            cluster.network.partition([leader], aggregator_names)
+        await cluster.finalize_rounds(1)
+        for name in restored, lost, *aggregator_names:
+            cluster.kill_process(name)
+        cluster.disks[restored].restore_image(image)
+        cluster.start_node(restored)
+        cluster.network.heal()
+        await asyncio.sleep(10)
+        if fault == "pause":
+            cluster.processes[leader].resume()
+        await asyncio.sleep(2)
+        with pytest.raises(UnavailableError, match="each aggregator group"):
+            await declare(cluster, cluster.replica_names.index(lost))
+
+    cluster.run_scenario(run_scenario)
+
+
 @simulate()
 async def test_declaration_is_void_after_a_restart(cluster):
     cut_power(cluster, [2])

@@ -31,6 +31,9 @@ from roundledger.storage.disk import StorageError
 
 # A follower that finds no ledger with its anchor shows it to every replica, well within this.
 ANCHOR_LIFETIME_MS = 5_000
+# A poll shows its follower's position for this long. It is below `ANCHOR_LIFETIME_MS`, so polls
+# that were queued during a pause of this process expire before `has_heard_followers` holds.
+POSITION_LIFETIME_MS = 4_000
 REPORT_INTERVAL_MS = 500
 # For this long after the replica first serves, proposals wait for the aggregators' anchors.
 ANCHOR_TIMEOUT_MS = 2_000
@@ -75,9 +78,11 @@ class ForkGuard:
         self._acceptances: dict[str, int] = {}
         # By node name. They never expire, because the follower may fail after showing them.
         self._latest_polls: dict[str, FollowRequest] = {}
-        # Both since this replica last served: the followers with an anchor, and the first poll.
-        self._heard_names: set[str] = set()
+        # By node name, since this replica last served: when a follower with an anchor last polled.
+        self._heard_ms: dict[str, int] = {}
+        # The first poll since this replica last served, or had none for `POSITION_LIFETIME_MS`.
         self._first_poll_ms: int | None = None
+        self._last_poll_ms = 0
         # The groups at the log's anchor, until the state has reached that index.
         self._anchored_index = 0
         self._anchored_groups: list[list[str]] = []
@@ -117,10 +122,12 @@ class ForkGuard:
     def observe_poll(self, request: FollowRequest) -> None:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
         now_ms = get_monotonic_ms()
-        self._first_poll_ms = self._first_poll_ms or now_ms
+        if now_ms - self._last_poll_ms >= POSITION_LIFETIME_MS:
+            self._first_poll_ms = None
+        self._first_poll_ms, self._last_poll_ms = self._first_poll_ms or now_ms, now_ms
         self._latest_polls[request.node_name] = request
         if not request.is_provisional:
-            self._heard_names.add(request.node_name)
+            self._heard_ms[request.node_name] = now_ms
         if request.anchor and not self._contains(request.anchor):
             self._anchors[request.node_name] = request.anchor, now_ms
             self._acceptances.pop(request.node_name, None)
@@ -135,7 +142,8 @@ class ForkGuard:
         now_ms = get_monotonic_ms()
         is_complete = now_ms - (self._first_poll_ms or now_ms) >= ANCHOR_LIFETIME_MS
         has_groups = max(self._state.log_index, self._anchored_index) >= self._log.anchored_index
-        has_majorities = decisions.is_accepted_by_groups(self._list_groups(), self._heard_names)
+        names = {name for name, ms in self._heard_ms.items() if now_ms - ms < POSITION_LIFETIME_MS}
+        has_majorities = decisions.is_accepted_by_groups(self._list_groups(), names)
         return is_complete and has_groups and has_majorities
 
     def list_advanced_followers(self) -> list[str]:
@@ -241,7 +249,7 @@ class ForkGuard:
                 self._polls.notify()
             messages: dict[str, str | None] = dict.fromkeys(Standing)
             if log.is_available():
-                self._heard_names, self._first_poll_ms = set(), None
+                self._heard_ms, self._first_poll_ms = {}, None
                 messages[self.judge_ledger()] = self.explain_refusal(Activity.ADVANCE)
             messages["ledger_conflict"] = self.describe_conflict()
             messages["ledger_missing"] = log.describe_lost_logs()
