@@ -51,6 +51,8 @@ class NodeContext:
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
     # By participant index. Only a replica of a successor run has any.
     inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
+    # False if the node directory has this run's list of them, even an empty one.
+    lacks_invites_file: bool = True
     # What a restored run inherits besides. Replicas log them before any enrollment.
     initial_orders: Sequence[Signed[Order]] = ()
     # The closing statement of a restored run's parent, which the leader logs.

@@ -17,7 +17,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.server.aggregator.settings import ArchiveSettings
-from roundledger.server.config import NodeConfig, NodeDirectory
+from roundledger.server.config import INVITES_FILE, NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
 from roundledger.storage.closing_files import (
     PARENT_CLOSING_NAME,
@@ -29,14 +29,16 @@ if TYPE_CHECKING:
     from roundledger.server.aggregator.store.s3_archive import S3Archive
 
 
-def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite]:
+def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite] | None:
     """A directory that was installed over an earlier run's can still have that run's file."""
+    if not (directory.path / INVITES_FILE).exists():
+        return None
     invites = directory.read_inherited_invites()
     try:
         for item in islice(invites.values(), 1):
             verify_signature(run.run_id, item.invite, run.manifest.owner_key)
     except VerificationError:
-        return {}
+        return None
     return invites
 
 
@@ -56,9 +58,11 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
+            invites = _read_own_invites(directory, context.run)
             context = replace(
                 context,
-                inherited_invites=_read_own_invites(directory, context.run),
+                inherited_invites=invites or {},
+                lacks_invites_file=invites is None,
                 parent_closing=_read_parent_closing(directory, context.run),
                 ancestor_closings=read_ancestor_closings(directory.path),
                 connect_url=_connect_url,

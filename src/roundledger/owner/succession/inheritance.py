@@ -96,7 +96,8 @@ def write_inheritance(
     orders = [item.probation_order for item in invites if item.probation_order]
     orders += [owner_key.sign(run.run_id, Order(next(numbers), item)) for item in actions]
     for holder in _list_invite_holders(directory, run):
-        if invites:
+        # A successor's replica without the file cannot tell whether it inherits a key.
+        if invites or any(isinstance(item, Inherit) for item in actions):
             holder.write_inherited_invites(invites)
         if orders:
             holder.write_initial_orders(orders)

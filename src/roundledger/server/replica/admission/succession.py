@@ -20,6 +20,7 @@ from roundledger.server.replica.state.applier import Applier
 class SuccessionService:
     def __init__(self, context: NodeContext, applier: Applier, writes: WriteService) -> None:
         self._invites = context.inherited_invites
+        self._lacks_invites_file = context.lacks_invites_file
         self._applier = applier
         self._state = applier.state
         self._writes = writes
@@ -41,7 +42,7 @@ class SuccessionService:
             return ownership.ClaimReply(self._state.position, inherited.invite)
         if isinstance(holder, InviteHolder) and await self._is_unredeemed(holder):
             return ownership.ClaimReply(self._state.position, None)
-        if not self._invites and self._state.manifest.parent:
+        if self._lacks_invites_file and self._state.manifest.parent:
             # The claimant takes a refusal as final, and another replica may have the file.
             raise UnavailableError("this replica has no inherited invites in keys/invites.bin")
         name = holder if isinstance(holder, int) else format_invite_id(holder.invite_id)
