@@ -26,7 +26,19 @@ def list_codes(cluster, name):
     return [item.code for item in problems]
 
 
-@pytest.mark.parametrize("outage_seconds", [0, 3])
+@pytest.mark.parametrize(
+    "outage_seconds",
+    [
+        0,
+        3,
+        pytest.param(
+            30,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Finality does not wait for the archive"
+            ),
+        ),
+    ],
+)
 def test_ledger_behind_the_archive_finalizes_nothing(outage_seconds):
     run = RestorableRun(round_ms=1_000, window_ms=500)
     cluster = run.cluster
