@@ -35,6 +35,8 @@ To the nodes, a snapshot equals a power cut. Two outside parties know better, an
 - An archive that knows better but is silent for longer than the wait above does not prevent the fork. An independent test of this fix, by a model that had not written the code, paused it for 30 s,
   and rounds 4 to 15 got second checkpoints. To the nodes, that equals a power cut during an outage of the archive, which must not delay rounds (`test_power_cut_needs_no_order_and_no_archive`).
   Withholding finality until the archive answers or the owner orders `continue` would close it, at the price of that promise. It was not built. The case is an expected failure.
+  The same test showed that a late answer about one round proved nothing, because a snapshot finalizes the rounds that it had committed with the same results. The check now follows the archive to its last round,
+  so the second history stops when the archive returns. Before, `test_late_archive_contradicts_although_the_first_round_agrees` went from round 2 to round 36. The test's script was not run again.
 - A version 1 run then repeats the draws that the lost history revealed. Waiting for `amend beacon` after a cold start would make every power cut wait for the owner.
   Version 1 has no entry by which a leader could renew the chain itself.
 - A snapshot of a machine from before a change of the voters has no floor. A copy of the floor on the aggregators adds nothing. Current aggregators already refuse

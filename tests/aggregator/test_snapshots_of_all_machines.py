@@ -57,6 +57,25 @@ def test_ledger_behind_the_archive_finalizes_nothing(outage_seconds):
     cluster.loop.run(run_scenario())
 
 
+def test_late_archive_contradicts_although_the_first_round_agrees():
+    run = RestorableRun(round_ms=1_000, window_ms=500)
+    cluster = run.cluster
+
+    async def run_scenario():
+        final_round = await start_with_snapshot(run)
+        await cluster.wait_for_state(lambda state: state.final_round >= final_round + 30, 60_000)
+        run.restore_backup()
+        with cluster.archive.fail_requests(cluster.create_random()):
+            await asyncio.sleep(3)
+            assert cluster.observer.state.final_round == final_round
+            await cluster.wait_for_state(lambda state: state.final_round > final_round)
+        await asyncio.sleep(30)
+        assert cluster.observer.state.final_round < final_round + 15
+        assert all("ledger_contradiction" in list_codes(cluster, name) for name in AGGREGATOR_NAMES)
+
+    cluster.loop.run(run_scenario())
+
+
 def test_ledger_behind_the_archive_takes_no_order():
     run = RestorableRun(round_ms=1_000, window_ms=500)
     cluster = run.cluster

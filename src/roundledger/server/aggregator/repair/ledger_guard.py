@@ -29,7 +29,7 @@ class LedgerGuard:
         self._store = store
         self._problems = problems
         self.is_contradicted = False
-        # The round after the ledger's last final one at the start, until the archive has answered.
+        # From the round after the ledger's last final one at the start, until the archive ends.
         self._unchecked_round: int | None = None
 
     async def check_history(self, recent_round: int) -> None:
@@ -69,8 +69,9 @@ class LedgerGuard:
             timeout_ms = min(MAX_ARCHIVE_TIMEOUT_MS, timeout_ms + ARCHIVE_RETRY_DELAY_MS)
 
     async def _check_archive(self) -> None:
+        """A snapshot can finalize the rounds that it had committed, so later ones count too."""
         archive, number = self._store.archive, self._unchecked_round
-        if archive and number and (index := await archive.find_any_index(number)):
+        while archive and number and (index := await archive.find_any_index(number)):
             # The round may have become final and reached the archive since the last barrier.
             await self._store.ledger.synchronize()
             try:
@@ -80,6 +81,7 @@ class LedgerGuard:
             except LedgerContradictionError:
                 self._unchecked_round = None
                 raise
+            number = self._unchecked_round = number + 1
         self._unchecked_round = None
 
     def _require_final_round(self, round_number: int, holder: str, *, is_disabling: bool) -> None:
