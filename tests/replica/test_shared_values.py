@@ -20,6 +20,8 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.server.constants import Constants
 from roundledger.server.replica.leader import reveal_gate
+from roundledger.server.replica.leader.draw_confirmation import DrawConfirmer
+from roundledger.server.replica.leader.reports import GroupReports
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.replica.cluster import ReplicaCluster, flip_bit
 from tests.simulation.loop import CURRENT_PROCESS, wait_until
@@ -151,4 +153,29 @@ def test_leader_whose_beacon_value_is_rejected_restarts(monkeypatch):
         await wait_until(lambda: cluster.state.final_round)
         assert list(cluster.exit_errors) == [name]
 
+    cluster.run_scenario(run_scenario)
+
+
+def test_reports_that_change_during_a_confirmation_are_no_wrong_value(monkeypatch):
+    cluster, find_results = ReplicaCluster(), GroupReports.find_results
+    confirmed_commits = []
+
+    async def discard_reports(_, commands):
+        """A rollback does this while the peers repeat the draws."""
+        if commits := [item for item in commands if isinstance(item, entries.Commit)]:
+            confirmed_commits.extend(commits)
+            await asyncio.sleep(0.05)
+            GroupReports.find_results = lambda *_: None
+            asyncio.get_running_loop().call_soon(
+                setattr, GroupReports, "find_results", find_results
+            )
+
+    async def run_scenario():
+        log = cluster.nodes[cluster.get_leader_name()].log
+        term = log.term
+        await cluster.commit_round()
+        assert len(confirmed_commits) == 1 and log.term == term
+
+    monkeypatch.setattr(GroupReports, "find_results", find_results)
+    monkeypatch.setattr(DrawConfirmer, "confirm_draws", discard_reports)
     cluster.run_scenario(run_scenario)

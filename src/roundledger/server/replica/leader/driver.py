@@ -260,11 +260,20 @@ class Leader:
             raise UnavailableError(f"{self._cluster.node_name} is not a leader with a quorum")
         return self._get_planner()
 
-    def _append_commands(
-        self, planner: Planner, commands: Sequence[Command], encoded_proposal: bytes = b""
-    ) -> int:
-        """`encoded_proposal` is the one command as its request's checksum confirmed it."""
+    def _encode_commands(
+        self,
+        planner: Planner,
+        commands: Sequence[Command],
+        encoded_proposal: bytes = b"",
+        verified_payloads: Sequence[bytes] = (),
+    ) -> list[bytes]:
+        """Return checked entries. Those that equal `verified_payloads` need no second check.
+
+        `encoded_proposal` is the one command as its request's checksum confirmed it.
+        """
         payloads = [encode(Entry(planner.clock.time_ms, command)) for command in commands]
+        if payloads == verified_payloads:
+            return payloads
         try:
             if not payloads[0].endswith(encoded_proposal):
                 raise VerificationError("the entry differs from the proposed command")
@@ -275,6 +284,16 @@ class Leader:
             self.failed_check_count += 1
             logger.error("refusing to log a wrong entry: %s", error)
             raise
+        return payloads
+
+    def _append_commands(
+        self,
+        planner: Planner,
+        commands: Sequence[Command],
+        encoded_proposal: bytes = b"",
+        verified_payloads: Sequence[bytes] = (),
+    ) -> int:
+        payloads = self._encode_commands(planner, commands, encoded_proposal, verified_payloads)
         self._cluster.context.constants.verify_values()  # The entries and their checks share them.
         return self._log.propose(payloads, planner.leadership_id)
 
@@ -314,13 +333,15 @@ class Leader:
         """Return once `commands` are applied or the term has ended. The planner repeats none."""
         state, last_index, start_ms = self._applier.state, None, get_monotonic_ms()
         holds = self._log.holds
+        # Before the wait, during which a rollback or a report can change what the check reads.
+        payloads = self._encode_commands(planner, commands)
         await self.draws.confirm_draws(commands)
         while self._log.term == planner.leadership_id and self._log.is_leader:
             if last_index is None:
                 if self._log.holds != holds:  # The plan is from before that hold.
                     self._log.yield_leadership()
                 with suppress(UnavailableError):  # Too many entries await the disk.
-                    last_index = self._append_commands(planner, commands)
+                    last_index = self._append_commands(planner, commands, b"", payloads)
             elif state.log_index >= last_index:
                 return
             with suppress(TimeoutError):
