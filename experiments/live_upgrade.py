@@ -2,8 +2,8 @@
 
 python -m experiments.live_upgrade RELEASED/.venv/bin/roundledger DIRECTORY
 
-The old release creates the run and supplies its load. Its volunteers must then be told to upgrade,
-and must finish the run with this release and the same state directories.
+The old release creates the run and supplies its load. If its protocol is older, its volunteers must
+be told to upgrade. They must finish the run with this release and the same state directories.
 """
 
 import json
@@ -22,12 +22,19 @@ SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "upgrade.toml"
 NEW_COMMAND = [sys.executable, "-m", "roundledger"]
 VOLUNTEER_COUNT = 4
 TIMEOUT_SECONDS = 600
+# The first release whose volunteers speak this release's protocol.
+FIRST_COMPATIBLE_RELEASE = (0, 4, 0)
 
 
 def run_command(command, *arguments):
     line = [*command, *map(str, arguments), "--json"]
     result = subprocess.run(line, stdout=subprocess.PIPE, check=True, timeout=TIMEOUT_SECONDS)
     return json.loads(result.stdout.splitlines()[-1])
+
+
+def read_release(command):
+    output = subprocess.check_output([*command, "--version"], text=True)
+    return tuple(map(int, output.split()[-1].split(".")))
 
 
 class LiveUpgrade(ExitStack):
@@ -44,13 +51,14 @@ class LiveUpgrade(ExitStack):
 
     def run(self):
         old_command = self._old_command
+        is_compatible = read_release(old_command) >= FIRST_COMPATIBLE_RELEASE
         nodes = self._start_nodes(old_command)
         self._wait_for_status(lambda status: status["is_serving"])
         load = self._start_process("load", old_command, *self._load_arguments, "--attach", "--json")
         self._wait_for_status(lambda status: status["head_round"])
         options = "--role", "both", "--count", VOLUNTEER_COUNT
         report = run_command(old_command, "invite", self._run_path, *options)
-        invites = dict(zip(report["participant_indexes"], report["invites"], strict=True))
+        invites = dict(enumerate(report["invites"]))
         volunteers = [self._start_volunteer(old_command, *item) for item in invites.items()]
         status = self._wait_for_status(
             lambda status: status["final_round"] and status["open_dispute_count"]
@@ -67,24 +75,27 @@ class LiveUpgrade(ExitStack):
         self._start_nodes(NEW_COMMAND, ("referee",))
         outage_seconds = time.monotonic() - stop_seconds
         for volunteer in volunteers:
+            if is_compatible:
+                volunteer.terminate()
             volunteer.wait(TIMEOUT_SECONDS)
         logs = [(self._directory / f"volunteer-{index}.log").read_text() for index in invites]
         for item in invites.items():
             self._start_volunteer(NEW_COMMAND, *item)
         final_status = self._wait_for_status(lambda status: status["is_run_complete"])
+        indexes = report.get("participant_indexes") or map(self._fetch_index, report["invite_ids"])
         result = {
             "upgrade_round": status["head_round"] + 1,
             "open_disputes_after_upgrade": resumed_status["open_dispute_count"],
             "outage_seconds": round(outage_seconds, 1),
             "convictions": final_status["conviction_count"],
             "volunteers_told_to_upgrade": sum("upgrade the client" in text for text in logs),
-            "volunteers_in_last_round": sum(map(bool, map(self._is_in_last_round, invites))),
+            "volunteers_in_last_round": sum(map(bool, map(self._is_in_last_round, indexes))),
             "replayed_rounds": self._verify_result(),
         }
         return result | {
             "is_passed": exit_codes == {0}
             and result["open_disputes_after_upgrade"] > 0
-            and result["volunteers_told_to_upgrade"] == VOLUNTEER_COUNT
+            and result["volunteers_told_to_upgrade"] == (0 if is_compatible else VOLUNTEER_COUNT)
             and result["volunteers_in_last_round"] == VOLUNTEER_COUNT
         }
 
@@ -103,8 +114,8 @@ class LiveUpgrade(ExitStack):
         paths = [path for role in roles for path in self._run_path.glob(f"nodes/{role}-*")]
         return [self._start_process(path.name, command, "node", path) for path in paths]
 
-    def _start_volunteer(self, command, participant_index, invite):
-        state_path = self._directory / f"volunteer-{participant_index}"
+    def _start_volunteer(self, command, volunteer_index, invite):
+        state_path = self._directory / f"volunteer-{volunteer_index}"
         arguments = "join", invite, "--audit", "--state-directory", state_path
         return self._start_process(state_path.name, command, *arguments)
 
@@ -117,6 +128,11 @@ class LiveUpgrade(ExitStack):
                     return status
             time.sleep(0.05)
         raise TimeoutError(f"{self._url} had no matching status for {TIMEOUT_SECONDS} s")
+
+    def _fetch_index(self, invite_id):
+        url = f"{self._url}/v1/invites/{invite_id.removeprefix('id_')}"
+        with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as reply:
+            return json.load(reply)["participant_index"]
 
     def _is_in_last_round(self, participant_index):
         round_number = self._wait_for_status(bool)["final_round"]
