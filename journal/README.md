@@ -247,6 +247,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A running volunteer did not follow a successor on its run's own ports](successor-on-the-old-ports.md)
 - [A restored run on the lost run's machines opened no round](successor-over-old-directories.md)
 - [What a hand-over dropped of its participants](successor-participants.md)
+- [A claim waited for ever at a successor that inherits no key](successor-without-keys.md)
 - [A restore convicted, stalled or ended running volunteers](volunteers-after-restore.md)
 
 ### Removed and excluded data
@@ -396,6 +397,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [A peer's short range crashed a healthy aggregator](short-range-from-a-peer.md)
 - [A SIGHUP for a node's unit ended its gateways](sighup-and-gateways.md)
 - [A parity that every member had skipped was never built](skipped-parities.md)
+- [`declare-lost` counted positions from before the survivor's pause](stale-positions-in-a-declaration.md)
 - [A lagging aggregator answered `stored` for an accepted upload](stored-after-accepted.md)
 - [A struck fake was given up while its only holder restarted](struck-fake-on-a-silent-member.md)
 - [A reproducible struck update was given up](struck-update-under-a-false-commitment.md)
@@ -574,6 +576,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [The demo convicted without naming the false operation](demo-without-a-fraud-proof.md)
 - [A test of body scheduling depended on CPU time](flaky-body-limit-test.md)
 - [Which admitted faults are limits, and which are open bugs](limits-and-open-bugs.md)
+- [The live upgrade could not start from 0.4.0](live-upgrade-from-a-compatible-release.md)
 - [`loadtest` failed in a run with retention](loadtest-retention.md)
 
 ### Commands, orders and keys
@@ -610,6 +613,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [`submit --sign-again` refused an earlier release's rotation](overtaken-rotation-of-an-earlier-release.md)
 - [`init` signed a Parquet file whose checksum showed damage](parquet-page-checksums.md)
 - [`plan` counted no space for rollbacks](plan-omitted-rollbacks.md)
+- [A rollback made a healthy leader report a wrong value](plans-checked-before-their-confirmation.md)
 - [Orders that replicas refuse](refused-orders.md)
 - [Two faults of a command that repeats an unconfirmed order](repeated-unconfirmed-orders.md)
 - [A replaced server certificate stayed valid](replaced-server-certificates.md)
