@@ -9,4 +9,4 @@
 **Fix.** A value that is computed from data alone counts as data. A flag on the operation was rejected, because every plug-in would have to set it. No digest changes. Such a dispute is decided by re-execution.
 Activations also depend on the weights, and stay in proofs: they leak about the text as updates do.
 
-**Test.** `test_every_operation_that_reads_a_copy_of_the_tokens_exposes_data` in `tests/training/test_llama_windows.py`.
+**Test.** `test_every_operation_that_reads_a_copy_of_the_tokens_exposes_data` in `tests/integration/llama/test_disputes.py`.

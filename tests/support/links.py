@@ -5,6 +5,8 @@ from roundledger.protocol.api import admission
 from roundledger.protocol.applications import (
     ApplicationForm,
     MachineSummary,
+    ReceiptProof,
+    SignedReceipt,
     sign_application,
 )
 from roundledger.protocol.enrollment import Party, SignUpLink, build_enrollment, build_link_id
@@ -54,7 +56,10 @@ def build_unauthorized_admissions(stranger_run, participant_index):
     """Yield (endpoint, request) with the signature of `stranger_run.owner_key`, a stranger."""
     run, key = stranger_run.run, stranger_run.owner_key
     token = build_link_token(stranger_run, 0, is_party=False)
-    yield admission.APPLY, admission.ApplyRequest(build_application(run, token, key))
+    application = build_application(run, token, key)
+    yield admission.APPLY, admission.ApplyRequest(application)
+    proof = ReceiptProof(run.signed_manifest, SignedReceipt(0, bytes(64)))
+    yield admission.REAPPLY, admission.ReapplyRequest(application, proof)
     change = ProfileChange(
         change_number=1, participant_index=participant_index, profile=Profile(name="forged")
     )

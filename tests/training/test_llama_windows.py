@@ -1,6 +1,5 @@
 import pytest
 
-from benchmarks.llama_models import create_program
 from roundledger.protocol.amendments import Amendments, TrainingAmendment, TrainingChange
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.windows import (
@@ -56,14 +55,3 @@ def test_two_levels_repeat_no_window_within_a_pass():
         ).select_data_ranges(number, host_index)
     ]
     assert len(set(windows)) == len(windows) == 4 * 8 + 3 * 6
-
-
-@pytest.mark.parametrize("step_index", [0, 1])
-def test_every_operation_that_reads_a_copy_of_the_tokens_exposes_data(step_index):
-    graph = create_program("narrow", local_steps=2).graph
-    operations = list(graph.steps[step_index].operations)
-    copies = {item.name for item in operations if "select_tokens" in item.name}
-    readers = [item for item in operations if copies.intersection(item.inputs)]
-    assert len(copies) == 2 and len(readers) >= 3
-    exposing = list(filter(graph.exposes_data, operations))
-    assert exposing[3:] == readers

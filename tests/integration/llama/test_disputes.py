@@ -125,3 +125,14 @@ def test_every_operation_of_the_largest_shapes_has_a_small_proof(shape, batch_si
     operations = [item for step in graph.steps for item in step.operations if item.tiling]
     sizes = {item.name: estimate_proof_bytes(graph, item) for item in operations}
     assert {name: size for name, size in sizes.items() if size > 0.95 * MAX_WITNESS_BYTES} == {}
+
+
+@pytest.mark.parametrize("step_index", [0, 1])
+def test_every_operation_that_reads_a_copy_of_the_tokens_exposes_data(step_index):
+    graph = create_program("narrow", local_steps=2).graph
+    operations = list(graph.steps[step_index].operations)
+    copies = {item.name for item in operations if "select_tokens" in item.name}
+    readers = [item for item in operations if copies.intersection(item.inputs)]
+    assert len(copies) == 2 and len(readers) >= 3
+    exposing = list(filter(graph.exposes_data, operations))
+    assert exposing[3:] == readers
