@@ -559,6 +559,7 @@ Each entry records one problem, the options with their numbers, and what failed.
 - [The documented cache hid `in_progress` from readers](rebuilds-behind-a-cache.md)
 - [A repeated upload got `stale_base` although it kept its slot](retries-at-learning-rate-zero.md)
 - [`export` gave up while a healthy aggregator was sending](retry-timeout-during-a-transfer.md)
+- [A host on a slow link sent one update twice (untraced)](second-copy-on-a-slow-link.md)
 - [One slow reader lowered every download's rate](slow-reader-link-estimate.md)
 - [`fetch --round` of a large model gave up during the rebuild](slow-rebuilds.md)
 - [A snapshot of a lost history displaced the final one](snapshot-of-lost-history.md)
