@@ -5,6 +5,7 @@ import weakref
 import psutil
 import pytest
 
+from roundledger.ledger.table.storage import Table
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.changes import StripeChanges
@@ -12,6 +13,7 @@ from roundledger.server.aggregator.store.records import build_object
 from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.storage.disk import FileDisk
 from tests.aggregator.cluster import run_simulated
+from tests.audits.script import AuditScript
 from tests.ledger.script import build_header
 from tests.simulation.disk import MemoryDisk
 
@@ -106,3 +108,27 @@ def test_write_to_a_segment_that_changed_while_closed_reports_damage(tmp_path, i
         assert await create_store(FileDisk(tmp_path)).recover() == [build_update(1).label.identity]
 
     asyncio.run(scenario())
+
+
+@run_simulated
+async def test_each_stored_update_of_an_open_round_is_checked_once(monkeypatch):
+    store, script, row_counts = create_store(MemoryDisk()), AuditScript(4, 2), []
+    round_, decode_headers = script.open_round(), Table.decode_headers
+
+    def count_rows(table, rows):
+        row_counts.append(len(rows))
+        return decode_headers(table, rows)
+
+    monkeypatch.setattr(Table, "decode_headers", count_rows)
+    updates = [build_object(1, script.build_header(index), b"payload") for index in range(4)]
+    await store.store(updates[:2])
+    script.accept_hosts(range(3))
+    assert not store.holds_accepted(round_)
+    await store.store(updates[2:])
+    assert store.holds_accepted(round_)
+    script.convict_participant(1)
+    script.accept_hosts([3])
+    assert store.holds_accepted(round_) and store.holds_accepted(round_)
+    assert row_counts == [3, 1, 1, 0]
+    store.discard(1, [updates[0].label.digest])
+    assert not store.holds_accepted(round_)

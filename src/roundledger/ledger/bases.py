@@ -34,7 +34,7 @@ def find_first_influenced_round(
     base that is still in use, because all later bases were replaced with it.
     """
     for round_number, round_ in state.rounds.items():
-        if round_number > contribution.header.slot.round_number and contribution.fills_slot_at(
+        if round_number > contribution.round_number and contribution.fills_slot_at(
             round_.base.log_index
         ):
             return round_number

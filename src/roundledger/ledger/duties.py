@@ -59,32 +59,36 @@ def find_open_slots(
     return state.open_round, ()
 
 
-def list_struck_checks(state: LedgerState) -> list[StruckCheck]:
+def list_unchecked_struck(state: LedgerState) -> list[Contribution]:
     """Return the struck contributions that the referee has yet to re-execute.
 
     Hosts recompute in vain until an executor's oldest fake is found. It most likely follows the
     executor's latest pass, and cannot follow a known fake. Otherwise the oldest comes first.
     """
     struck = [item for round_ in state.rounds.values() for item in round_.struck.values()]
+    unchecked = [item for item in struck if item.finding is None]
     # Both by executor index.
     last_passed_rounds: dict[ParticipantIndex, int] = {}
     first_fake_rounds: dict[ParticipantIndex, int] = {}
-    for item in struck:
-        index, round_number = item.header.executor_index, item.header.slot.round_number
+    for item in struck if unchecked else ():
+        index, round_number = item.executor_index, item.round_number
         if item.finding is Finding.FALSE:
             first_fake_rounds.setdefault(index, round_number)
         elif item.is_reexecuted and index not in first_fake_rounds:
             last_passed_rounds[index] = round_number
 
     def rank_contribution(item: Contribution) -> tuple[bool, bool]:
-        index, round_number = item.header.executor_index, item.header.slot.round_number
+        index, round_number = item.executor_index, item.round_number
         follows_fake = round_number > first_fake_rounds.get(index, round_number)
         return follows_fake, round_number < last_passed_rounds.get(index, 0)
 
+    return sorted(unchecked, key=rank_contribution)
+
+
+def list_struck_checks(state: LedgerState) -> list[StruckCheck]:
     return [
         StruckCheck(item.signed_header, state.get_stripe_weights(item.header), item.is_reexecuted)
-        for item in sorted(struck, key=rank_contribution)
-        if item.finding is None
+        for item in list_unchecked_struck(state)
     ]
 
 

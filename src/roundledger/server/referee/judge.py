@@ -29,6 +29,7 @@ from roundledger.protocol.entries import (
 )
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
@@ -84,6 +85,8 @@ class Judge:
         self._confirmer = confirmer
         self._prompt_ms = settings.prompt_game_ms
         self._conviction_lock = asyncio.Lock()
+        # The keys that each permitted verdict convicts, until the ledger has answered it.
+        self._proposed_convictions: list[set[ParticipantIndex]] = []
         self._games: dict[Header, _GameProgress] = {}
         # Notified at each entry, and at the start of each game.
         self._changes = ChangeNotifier()
@@ -293,11 +296,17 @@ class Judge:
         if verdict.reexecution == claimed_result and not self._count_convictions(verdict):
             await self.propose_command(RecordVerdict(verdict))
             return
-        # One at a time, so that the guard counts the convictions of the previous verdict.
+        # One permit at a time, so that the guard counts the convictions of all earlier verdicts.
         async with self._conviction_lock:
-            conviction_count = self._count_convictions(verdict)
-            await self.guard.permit_convictions(self._follower.state, conviction_count)
-            await self.propose_command(RecordVerdict(verdict))
+            state, command = self._follower.state, RecordVerdict(verdict)
+            indexes = {item.participant_index for item in list_convictions(state, command)}
+            unlogged = indexes.union(*self._proposed_convictions).difference(state.convictions)
+            await self.guard.permit_convictions(state, len(unlogged) if indexes else 0)
+            self._proposed_convictions.append(indexes)
+        try:
+            await self.propose_command(command)
+        finally:
+            self._proposed_convictions.remove(indexes)
 
     async def propose_command(
         self, command: RecordVerdict | RecordVariation | RecordEquivocation | PresumeFakes

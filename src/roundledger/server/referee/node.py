@@ -10,9 +10,9 @@ from functools import partial
 from roundledger.client.duties.auditor import needs_head_start
 from roundledger.client.execution.compute import ComputeEngine
 from roundledger.client.execution.reference import ReferenceMismatchError
-from roundledger.concurrency import wait_for_event
+from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.ledger.audits.rechecks import can_request_recheck
-from roundledger.ledger.duties import list_struck_checks
+from roundledger.ledger.duties import list_unchecked_struck
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
@@ -56,6 +56,9 @@ from roundledger.training.execution import Execution, ExecutionFailedError
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
 MIN_SCHEDULING_INTERVAL_MS = 20
+MAX_SCHEDULING_INTERVAL_MS = 500
+# The pause after a longer pass is this multiple of its duration, which leaves time for the jobs.
+SCHEDULING_PAUSE_FACTOR = 4
 # Aggregators that lost an update ask for it once per stripe and copy.
 MAX_CACHED_EXECUTIONS = 8
 MAX_CACHED_FALSE_UPDATES = 1024
@@ -197,6 +200,7 @@ class Referee:
         tasks: dict[Hashable, asyncio.Task[None]] = {}
         while True:
             self._job_event.clear()
+            start_ms = get_monotonic_ms()
             suspected = {Case(proof.first, ()): None for proof in self.state.suspicions}
             hinted, share = self._hints.list_cases(), self._get_share()
             cases = ranked = [
@@ -221,7 +225,10 @@ class Referee:
             for key, job in jobs.items():
                 if key not in tasks:
                     tasks[key] = group.create_task(self._start_job(job))
-            await asyncio.sleep(MIN_SCHEDULING_INTERVAL_MS / 1000)
+            pause_ms = SCHEDULING_PAUSE_FACTOR * (get_monotonic_ms() - start_ms)
+            await asyncio.sleep(
+                min(max(pause_ms, MIN_SCHEDULING_INTERVAL_MS), MAX_SCHEDULING_INTERVAL_MS) / 1000
+            )
             await self._job_event.wait()
 
     def _list_jobs(self, cases: list[Case]) -> dict[Hashable, Job]:
@@ -271,9 +278,10 @@ class Referee:
     def _is_overloaded(self) -> bool:
         """Return whether one referee would leave long executions waiting. No standby waits then."""
         state = self.state
-        case_count = len(state.disputes) + len(list_struck_checks(state))
-        is_long = needs_head_start(self.engine, state.policy.round_ms)
-        return is_long and case_count > MIN_SHARED_QUEUE_FACTOR * self._lane_count
+        if not needs_head_start(self.engine, state.policy.round_ms):
+            return False
+        case_count = len(state.disputes) + len(list_unchecked_struck(state))
+        return case_count > MIN_SHARED_QUEUE_FACTOR * self._lane_count
 
     async def _repeat_job(self, attempt: Job) -> None:
         last_message = None

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.audits.hooks import list_liable_auditors
 from roundledger.ledger.bases import find_first_influenced_round
-from roundledger.ledger.duties import list_struck_checks
+from roundledger.ledger.duties import list_unchecked_struck
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.history import Finding
@@ -36,14 +36,7 @@ class StruckWork(NamedTuple):
 
 
 def list_unchecked_work(state: LedgerState) -> list[StruckWork]:
-    """Keep the order of `list_struck_checks`."""
-    records = {
-        item.header: item
-        for round_ in state.rounds.values()
-        for item in round_.struck.values()
-        if item.finding is None
-    }
-    return [_describe_work(state, records[item.header.body]) for item in list_struck_checks(state)]
+    return [_describe_work(state, item) for item in list_unchecked_struck(state)]
 
 
 def _describe_work(state: LedgerState, item: Contribution) -> StruckWork:

@@ -181,8 +181,8 @@ class OpenRoundRepairer:
         ledger = self._store.ledger
         if round_.phase is Phase.ABANDONED or self._store.holds_updates(round_):
             return
-        holds = partial(self._store.rounds.holds, round_.round_number)
-        if all(map(holds, round_.list_update_digests())):  # Far cheaper than a view of each row.
+        is_open = not round_.is_sealed  # `holds_updates` has checked every update of a seal.
+        if not round_.contribution_count or (is_open and self._store.rounds.holds_accepted(round_)):
             return
         accepted = (
             item.signed_header
@@ -204,12 +204,17 @@ class OpenRoundRepairer:
     def _list_missing_struck(
         self, round_: Round, *, includes_unreachable: bool = False
     ) -> list[tuple[SignedHeader, Finding | None]]:
+        if not round_.struck:
+            return []
+        headers = round_.table.decode_headers(round_.table.convert_ids(round_.struck))
         return [
-            (item.signed_header, item.finding)
-            for item in round_.struck.values()
-            if item.header.update_digest not in self._store.catalog.irreproducible_digests
-            and (includes_unreachable or item.header.update_digest not in self._unreachable_digests)
-            and not self._store.rounds.holds(round_.round_number, item.header.update_digest)
+            (header, item.finding)
+            for header, item in zip(headers, round_.struck.values(), strict=True)
+            if not self._store.rounds.holds(
+                round_.round_number, digest := header.body.update_digest
+            )
+            and digest not in self._store.catalog.irreproducible_digests
+            and (includes_unreachable or digest not in self._unreachable_digests)
         ]
 
     async def _repair_struck(self, round_: Round, _log_index: int) -> None:

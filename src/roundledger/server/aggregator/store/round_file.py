@@ -44,6 +44,8 @@ class RoundFile:
         self.headers: set[Header] = set()
         # A seal whose updates are known to be in `extents`.
         self.held_seal_index: int | None = None
+        # The same for the slots' contributions with a lower id. It only spares repair a search.
+        self.unchecked_id = 0
         self._disk = disk
         self._on_stored = on_stored
         # None while `segment` is open.
@@ -82,6 +84,7 @@ class RoundFile:
         """Index a copy of the segment. `arrivals` stays, because running sums hold its indexes."""
         self.segment.close()
         self.segment, self.held_seal_index, self._released_size = segment, None, None
+        self.unchecked_id = 0
         self.extents = {
             label.digest: extent for label, extent in records if label.digest in self.extents
         }

@@ -9,9 +9,10 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 
 from roundledger.concurrency import await_shielded
+from roundledger.ledger.state import Round
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
@@ -118,6 +119,19 @@ class RoundStore:
             file.held_seal_index = seal_index
         return file.held_seal_index == seal_index
 
+    def holds_accepted(self, round_: Round) -> bool:
+        """Return whether the filled slots' updates are stored. Each stored one is checked once."""
+        if (file := self._files.get(round_.round_number)) is None:
+            return False
+        newest_first = reversed(round_.filled_slots.values())
+        ids = sorted(takewhile(lambda key: key >= file.unchecked_id, newest_first))
+        headers = round_.table.decode_headers(round_.table.convert_ids(ids))
+        for contribution_id, header in zip(ids, headers, strict=True):
+            if header.body.update_digest not in file.extents:
+                return False
+            file.unchecked_id = contribution_id + 1
+        return True
+
     def list_arrivals(self, round_number: int, base_digest: Digest) -> Sequence[Digest]:
         file = self._files.get(round_number)
         return file.arrivals.get(base_digest, ()) if file else ()
@@ -191,7 +205,7 @@ class RoundStore:
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
         if file := self._files.get(round_number):
-            file.held_seal_index = None
+            file.held_seal_index, file.unchecked_id = None, 0
             for digest in digests:
                 file.extents.pop(digest, None)
             self.suspect_rounds.add(round_number)

@@ -5,9 +5,12 @@ that starts from a snapshot uses the snapshot's index, so versions on different 
 differ without a change, but are never equal across one.
 """
 
+from collections.abc import Iterator
+from itertools import takewhile
+
 from roundledger.ledger.audits.duties import list_tasked_auditors
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import Header
@@ -22,6 +25,7 @@ class DutyVersions:
         self._common_version = state.log_index
         self._own_versions: dict[int, int] = {}
         self._dispute_parties = self._list_dispute_parties()
+        self._open_numbers = self._list_open_numbers()
         # What everybody was last told about a delay: its cause and the final round.
         self._delay: tuple[str, int] | None = None
 
@@ -34,6 +38,7 @@ class DutyVersions:
         if outcome.rejection is not None or outcome.command is None:
             return []
         participant_indexes = self._list_affected(outcome.command)
+        self._open_numbers = self._list_open_numbers()
         has_new_delay = self._refresh_delay()
         # Hosts fetch the lineage that was summed again while they compute on the old one.
         has_new_head = isinstance(outcome.command, entries.Commit) and (
@@ -102,13 +107,33 @@ class DutyVersions:
         return (host_index, *round_.substitutions.get(host_index, ())) if round_ else ()
 
     def _list_reopened(self) -> list[ParticipantIndex]:
-        """Return the executors of the slots that a rollback has emptied in open rounds."""
+        """Return the executors of the slots that a rollback has emptied in open rounds.
+
+        Once it has abandoned an open round, the unfilled slots of the others are the most urgent.
+        """
+        state = self._state
+        if not (state.rollbacks and state.rollbacks[-1].log_index == state.log_index):
+            return []
+        has_abandoned = not self._open_numbers <= self._list_open_numbers()
         return [
             index
-            for round_ in self._state.open_rounds
-            for host_index in round_.list_unfilled_hosts()
+            for round_ in state.open_rounds
+            if round_.contribution_count < len(round_.host_indexes)
+            for host_index in (
+                round_.list_unfilled_hosts()
+                if has_abandoned or not state.rules.checks_struck_work
+                else self._iterate_emptied_hosts(round_)
+            )
             for index in (host_index, *round_.substitutions.get(host_index, ()))
         ]
+
+    def _iterate_emptied_hosts(self, round_: Round) -> Iterator[ParticipantIndex]:
+        log_index, struck = self._state.log_index, reversed(round_.struck.values())
+        hosts = (i.host_index for i in takewhile(lambda i: i.strike_index == log_index, struck))
+        return filter(round_.host_indexes.__contains__, hosts)
+
+    def _list_open_numbers(self) -> set[int]:
+        return {round_.round_number for round_ in self._state.open_rounds}
 
     def _list_dispute_parties(self) -> list[ParticipantIndex]:
         return [

@@ -38,6 +38,7 @@ from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.beacon_renewal import BeaconRenewer
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.draw_confirmation import DrawConfirmer
+from roundledger.server.replica.leader.draw_gate import DrawGate
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.leader.reveal_gate import RevealGate
@@ -101,6 +102,7 @@ class Leader:
         self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
         self._renewer = BeaconRenewer(cluster, applier, beacons)
         self.draws = DrawConfirmer(cluster, applier, beacons)
+        self._draw_gate = DrawGate(applier.state)
         applier.entry_listeners += self._observe_entry, self._reveals.observe_entry
 
     async def run(self) -> None:
@@ -129,6 +131,7 @@ class Leader:
             while self._is_leading(planner):
                 await self._run_plan(planner)
             planner.record_outage()
+            self._draw_gate.reset_term()
 
     async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         if isinstance(request.command, ApplyOrder):
@@ -142,6 +145,7 @@ class Leader:
             return await self._commit_request(request)
 
     async def _commit_request(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        await self._draw_gate.wait_for_turn(request.command)
         planner = await self._wait_for_planner()
         state = self._applier.state
         try:
@@ -164,6 +168,7 @@ class Leader:
             except VerificationError as error:
                 # The wrong value may be this leader's copy of a key.
                 raise UnavailableError(f"the proposal fails a check: {error}") from error
+            self._draw_gate.record_proposal(request.command, log_index)
             self._proposals_by_index[log_index] = _Proposal(encoded_command)
             self._proposals_by_command[encoded_command] = self._proposals_by_index[log_index]
         proposal = self._proposals_by_command[encoded_command]
@@ -311,7 +316,8 @@ class Leader:
         elif reveal := self._reveals.take_confirmed_reveal(planner.clock.time_ms):
             commands = [reveal]
         else:
-            planned = self._renewer.filter_commands(planner.plan_commands(now_ms))
+            unfiltered = planner.plan_commands(now_ms, self._draw_gate.request_draws)
+            planned = self._renewer.filter_commands(unfiltered)
             commands = self._reveals.withhold_reveals(planned, planner.clock.time_ms)
         planner.finality_blocker = self._renewer.blocker or planner.finality_blocker
         if commands:
@@ -321,6 +327,7 @@ class Leader:
                 # The next term's planner starts from the log and from fresh reports.
                 self._log.yield_leadership()
             return
+        self._draw_gate.finish_plan()
         delay_ms = planner.compute_delay_ms(now_ms)
         timer = asyncio.get_running_loop().call_later(delay_ms / 1000, self._has_input.set)
         # Every report of every aggregator would otherwise cause a plan.
@@ -342,6 +349,7 @@ class Leader:
                     self._log.yield_leadership()
                 with suppress(UnavailableError):  # Too many entries await the disk.
                     last_index = self._append_commands(planner, commands, b"", payloads)
+                    self._draw_gate.finish_plan()
             elif state.log_index >= last_index:
                 return
             with suppress(TimeoutError):
@@ -361,6 +369,7 @@ class Leader:
             self._planner = None
             return
         self._planner.observe_entry(outcome)
+        self._draw_gate.observe_entry(outcome)
         if isinstance(outcome.command, Seal):
             for cause, duration_ms in self._planner.clock.uncounted_ms.items():
                 logger.info("ledger time stood still for %d ms while %s", duration_ms, cause)

@@ -4,7 +4,7 @@ The driver asks for the next plan only after the previous one is applied. Each p
 made from a state that includes all earlier plans, and whatever arrives meanwhile forms one batch.
 """
 
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from functools import partial
 from itertools import chain
 
@@ -19,6 +19,7 @@ from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
+from roundledger.planning.conviction_bursts import find_burst_blocker
 from roundledger.planning.intervals import compute_entry_spacing_ms, scale_timeout_ms
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
@@ -155,8 +156,13 @@ class Planner:
             self.clock.stop("a group of aggregators had no quorum")
         return blocker
 
-    def plan_commands(self, now_ms: int) -> list[Command]:
-        """Return the commands to log, in order, with `clock.time_ms` as their time."""
+    def plan_commands(
+        self, now_ms: int, request_draws: Callable[[], bool] = lambda: True
+    ) -> list[Command]:
+        """Return the commands to log, in order, with `clock.time_ms` as their time.
+
+        Due audits are planned only if `request_draws` returns True.
+        """
         self.round_blocker = self.advance_clock(now_ms)
         if self.round_blocker is None and self._grace_end_ms is None:
             self._grace_end_ms = now_ms + self._settings.failover_grace_ms
@@ -173,7 +179,7 @@ class Planner:
                 self._reconnect_end_ms = now_ms + RECONNECT_TIMEOUT_MS
             self._last_scheduling_ms, self._needs_scheduling = now_ms, False
             self._last_scheduling_time_ms = self.clock.time_ms
-            commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
+            commands += [*self._plan_finality(), *self._plan_assignments(now_ms, request_draws)]
             commands += self.reports.plan_moves()
         if signed_headers := self._take_due_headers(now_ms):
             commands.append(entries.Accept(signed_headers))
@@ -229,7 +235,11 @@ class Planner:
         """`accepted` holds the headers of the `Accept` entry that precedes these commands."""
         state = self._state
         is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
+        burst_blocker = find_burst_blocker(state, self.clock.time_ms)
         for open_round in state.open_rounds:
+            if burst_blocker and open_round.has_roster:
+                self.round_blocker = burst_blocker
+                continue
             round_ = open_round.predict_acceptance(accepted)
             # During the grace period, a round seals only if it is complete.
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
@@ -284,11 +294,13 @@ class Planner:
             if self.finality_blocker is None:
                 yield entries.Finalize(oldest.seal_index)
 
-    def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
+    def _plan_assignments(
+        self, now_ms: int, request_draws: Callable[[], bool]
+    ) -> Iterator[Command]:
         for packed in self._presences.remove_expired(now_ms):
             self._audits.remove_presence(unpack_presence(packed))
         candidates = self._presences.iterate_substitutes()
-        if now_ms >= self._next_audit_plan_ms:
+        if now_ms >= self._next_audit_plan_ms and request_draws():
             self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
             is_reconnecting = now_ms < self._reconnect_end_ms
             yield from self._audits.plan_commands(self.clock.time_ms, is_reconnecting)

@@ -23,7 +23,8 @@ from roundledger.ledger.certification import (
 from roundledger.ledger.takedowns import list_requested_rechecks
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.audits import get_claimed_result
-from roundledger.protocol.entries import RecordVerdict
+from roundledger.protocol.draws import DrawAudits
+from roundledger.protocol.entries import Accept, RecordPasses, RecordVerdict, Tick
 from roundledger.protocol.history import ChainLink, FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -83,6 +84,8 @@ class VoidedPasses:
         # For each block of the index that has had any, in order of rounds.
         self._blocks: list[VoidedSlots] = []
         self._scanned_causes: frozenset[_Cause] = frozenset()
+        # Of the present state. None until they are derived.
+        self._causes: frozenset[_Cause] | None = None
         self._scans = ChangeNotifier()
         self._partial_scan: dict[RoundNumber, list[FinalContribution]] = {}
         self._partial_causes: frozenset[_Cause] = frozenset()
@@ -197,7 +200,9 @@ class VoidedPasses:
         return self._partial_scan
 
     def _list_causes(self) -> frozenset[_Cause]:
-        return self._applier.memoize("voiding_causes", self._derive_causes)
+        if self._causes is None:
+            self._causes = self._derive_causes()
+        return self._causes
 
     def _derive_causes(self) -> frozenset[_Cause]:
         state = self._state
@@ -239,6 +244,8 @@ class VoidedPasses:
 
     def _observe_entry(self, outcome: Outcome) -> None:
         self._settle_slots()
+        if not isinstance(outcome.command, Accept | DrawAudits | RecordPasses | Tick):
+            self._causes = None
         state, command, previous_link = self._state, outcome.command, self._link
         self._link = state.certificate_link
         if self._link == previous_link:
