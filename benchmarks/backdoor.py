@@ -197,6 +197,7 @@ def start_experiment(
     with (
         ThreadPoolExecutor(thread_count) as pool,
         patch.object(aggregation, "compute_steps", adam.compute_steps),
+        patch.object(aggregation, "TopKCodec", None),  # Its fused step calls no `compute_steps`.
     ):
         yield Experiment(adam, pairing, seed, pool.map, is_fully_audited)
 

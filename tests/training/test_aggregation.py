@@ -3,12 +3,13 @@ import subprocess
 import sys
 from collections import Counter
 from itertools import chain
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from roundledger.protocol.digests import hash_bytes, hash_object
+from roundledger.protocol.digests import get_domain_prefix, hash_bytes, hash_object
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
@@ -20,6 +21,7 @@ from roundledger.protocol.recipe import (
     RecipeV2,
 )
 from roundledger.protocol.schedule import Schedule
+from roundledger.training import aggregation
 from roundledger.training.aggregation import (
     MAX_UPDATE_COUNT,
     StripeState,
@@ -27,6 +29,7 @@ from roundledger.training.aggregation import (
     advance_stripe,
     apply_delta,
     compute_initial_checkpoint,
+    hash_totals,
     hash_weights,
 )
 from roundledger.training.codecs import create_codec
@@ -93,6 +96,26 @@ def test_sum_of_100_000_extreme_updates_is_exact(norm_cap):
     for _ in range(100):
         stripe_sum.add_payloads([payload] * 1000)
     assert int(stripe_sum.totals[0]) == 100_000 * int(codec.decode(payload, 4096)[0]) > 2**32
+
+
+def test_totals_in_any_parts_are_hashed_in_aligned_blocks(monkeypatch):
+    totals, sizes = create_normal_values(100_000), []
+    expected_digest = hash_bytes("aggregate", np.append(8, totals).astype("<i8").tobytes())
+    assert hash_totals(8, np.split(totals, [0, 1, 32_764, 32_765, 99_000])) == expected_digest
+    hasher = SimpleNamespace(update=lambda data: sizes.append(len(data)) or hasher, digest=bytes)
+    monkeypatch.setattr(aggregation, "create_hasher", lambda _: hasher)
+    hash_totals(8, [totals])
+    ends = len(get_domain_prefix("aggregate")) + np.cumsum(sizes)
+    assert ends[1:-1].tolist() == [2**18, 2 * 2**18, 3 * 2**18]
+
+
+def test_parts_beyond_the_state_are_refused():
+    recipe = create_recipe(100, LARGE_MODEL_CODEC)
+    draft = create_trained_state(recipe).create_draft().copy_shared_arrays()
+    for step_part in draft.start_part_steps(recipe, 1), draft.start_moment_updates(1):
+        for start, totals in (1, np.zeros(100, np.int32)), (0, np.zeros(100, np.int32)[::2]):
+            with pytest.raises(ValueError, match="parameter_count=100"):
+                step_part(start, totals)
 
 
 def test_update_count_stays_within_its_limits():

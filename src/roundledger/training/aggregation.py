@@ -3,12 +3,12 @@
 import math
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from typing import Self
+from typing import Self, TypeVar
 
 import numpy as np
 
 from roundledger.protocol.checkpoints import Checkpoint, StripeResult
-from roundledger.protocol.digests import Digest, create_hasher, hash_object
+from roundledger.protocol.digests import Digest, create_hasher, get_domain_prefix, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, WEIGHT_BYTES, Recipe
@@ -20,6 +20,7 @@ from roundledger.training.codecs.base import (
     ByteArray,
     Int32Array,
 )
+from roundledger.training.codecs.top_k import TopKCodec
 from roundledger.training.jit import view_read_only
 from roundledger.training.memory import allocate_array, copy_array, lend_array
 from roundledger.training.optimizer import (
@@ -28,12 +29,20 @@ from roundledger.training.optimizer import (
     compute_steps,
     limit_steps,
     scale_rates,
+    update_moments,
 )
+from roundledger.training.top_k_step import step_chunks
+
+ResultT = TypeVar("ResultT")
+# Takes the index of a first parameter, and the totals of some parameters from that one on.
+PartStep = Callable[[int, Accumulator], ResultT]
 
 # Keeps the scaled sum of the largest valid updates within the optimizer's exact range.
 MAX_UPDATE_COUNT = 2**24
 # The possible sizes of one total of a serialized sum, in bytes.
 TOTAL_WIDTHS = (1, 2, 4, 8)
+# Totals are hashed in blocks of this many, which stay in the level-2 cache once they are widened.
+_HASHED_BLOCK_TOTALS = 2**15
 OPTIMIZER_FORMAT_VERSION = 1
 # The format version, the number of int16 rows that follow, and the step count.
 _OPTIMIZER_HEADER = struct.Struct("<IIQ")
@@ -149,7 +158,7 @@ class StripeSum:
         parameter_count = len(recipe.get_stripe_range(stripe_index))
         self.totals: Accumulator = allocate_array(parameter_count, np.int32)
         if is_zeroed:
-            self.totals.fill(0)
+            self.totals.view(np.uint8).fill(0)  # For bytes, NumPy calls memset.
         self.update_count = 0
 
     @classmethod
@@ -210,13 +219,32 @@ class StripeSum:
         return hash_totals(self.update_count, [self.totals])
 
 
+class TotalsHasher:
+    """Hashes the update count and the concatenated totals, all as little-endian int64.
+
+    Each block is a whole subtree of BLAKE3, which then fills all of its SIMD lanes.
+    """
+
+    def __init__(self, update_count: int) -> None:
+        self._hasher = create_hasher("aggregate").update(update_count.to_bytes(8, "little"))
+        self._buffer = np.empty(_HASHED_BLOCK_TOTALS, "<i8")
+        self._hashed_count = len(get_domain_prefix("aggregate")) // 8 + 1
+
+    def update(self, totals: Accumulator) -> None:
+        while len(totals):
+            count = min(len(totals), len(self._buffer) - self._hashed_count % len(self._buffer))
+            self._buffer[:count], totals = totals[:count], totals[count:]
+            self._hasher.update(self._buffer[:count].view(np.uint8).data)
+            self._hashed_count += count
+
+    def digest(self) -> Digest:
+        return self._hasher.digest()
+
+
 def hash_totals(update_count: int, parts: Iterable[Accumulator]) -> Digest:
-    """Hash the update count and the concatenated totals, all as little-endian int64."""
-    hasher = create_hasher("aggregate").update(update_count.to_bytes(8, "little"))
+    hasher = TotalsHasher(update_count)
     for totals in parts:
-        for start in range(0, len(totals), BLOCK_PARAMETERS):
-            block = totals[start : start + BLOCK_PARAMETERS]
-            hasher.update(block.astype("<i8", copy=False).view(np.uint8).data)
+        hasher.update(totals)
     return hasher.digest()
 
 
@@ -245,18 +273,33 @@ class StateDraft:
             raise ValueError(
                 f"sum has {len(stripe_sum.totals)} parameters, but state has {len(self.weights)}"
             )
-        codec = create_codec(recipe.delta_codec)
-        if not stripe_sum.update_count:
-            return lambda parameters: bytes(codec.get_encoded_bytes(len(parameters)))
-        *format_fields, step_count = _OPTIMIZER_HEADER.unpack_from(self.optimizer.data)
-        _OPTIMIZER_HEADER.pack_into(self.optimizer.data, 0, *format_fields, step_count + 1)
-        constants = stripe_sum.update_count, step_count + 1, *scale_rates(recipe, step_count + 1)
-        optimizer_rows = _view_optimizer_rows(self.optimizer, len(self.weights))
+        step_part = self.start_part_steps(recipe, stripe_sum.update_count)
+        totals = stripe_sum.totals
+        return lambda part: step_part(part.start, totals[part.start : part.stop])
 
-        def step_block(start: int) -> bytes:
-            block = slice(start, start + BLOCK_PARAMETERS)
-            weights, rows = self.weights[block], optimizer_rows[:, block]
-            steps = compute_steps(stripe_sum.totals[block], *constants, weights, rows[0], rows[1])
+    def start_part_steps(self, recipe: Recipe, update_count: int) -> PartStep[bytes]:
+        """Like `start_step`, for a caller that has only a part of the totals at a time."""
+        codec = create_codec(recipe.delta_codec)
+        if not update_count:
+            return lambda _, totals: bytes(codec.get_encoded_bytes(len(totals)))
+        step_number = self._count_step()
+        constants = update_count, step_number, *scale_rates(recipe, step_number)
+
+        if type(codec) is TopKCodec:
+
+            def step_fused(start: int, totals: Accumulator) -> bytes:
+                weights, (firsts, seconds, *residuals) = self._view_part(start, totals)
+                rows = firsts, seconds, residuals[0] if residuals else firsts[:0]
+                payload = np.zeros(codec.get_encoded_bytes(len(totals)), np.uint8)
+                records = payload.reshape(-1, codec.get_encoded_bytes(CHUNK_PARAMETERS))
+                step_chunks(totals, constants, weights, rows, records, codec.layout)
+                return payload.tobytes()
+
+            return step_fused
+
+        def step_block(start: int, totals: Accumulator) -> bytes:
+            weights, rows = self._view_part(start, totals)
+            steps = compute_steps(totals, *constants, weights, rows[0], rows[1])
             if recipe.optimizer.error_feedback:
                 steps += rows[2]
             limit_steps(steps, weights)
@@ -267,7 +310,39 @@ class StateDraft:
                 rows[2] = steps.clip(-MAX_RESIDUAL, MAX_RESIDUAL, out=steps)
             return payload
 
-        return lambda parameters: b"".join(map(step_block, parameters[::BLOCK_PARAMETERS]))
+        return lambda start, totals: b"".join(
+            step_block(start + offset, totals[offset : offset + BLOCK_PARAMETERS])
+            for offset in range(0, len(totals), BLOCK_PARAMETERS)
+        )
+
+    def start_moment_updates(self, update_count: int) -> PartStep[None]:
+        """Like `start_part_steps`, but the weights and the residuals stay as they are."""
+        if not update_count:
+            return lambda _start, _totals: None
+        step_number = self._count_step()
+
+        def update_part(start: int, totals: Accumulator) -> None:
+            _, rows = self._view_part(start, totals)
+            update_moments(totals, update_count, step_number, rows[0], rows[1])
+
+        return update_part
+
+    def _count_step(self) -> int:
+        """Return the number of the new step, which counts from 1."""
+        *format_fields, step_count = _OPTIMIZER_HEADER.unpack_from(self.optimizer.data)
+        _OPTIMIZER_HEADER.pack_into(self.optimizer.data, 0, *format_fields, step_count + 1)
+        return int(step_count) + 1
+
+    def _view_part(self, start: int, totals: Accumulator) -> tuple[Int32Array, Int16Array]:
+        """The kernels read through addresses, so their memory safety rests on this check."""
+        stop = start + len(totals)
+        if not (totals.flags.c_contiguous and 0 <= start <= stop <= len(self.weights)):
+            raise ValueError(
+                f"totals from {start=} to {stop=} must be contiguous, and within "
+                f"parameter_count={len(self.weights)}"
+            )
+        rows = _view_optimizer_rows(self.optimizer, len(self.weights))
+        return self.weights[start:stop], rows[:, start:stop]
 
     def to_buffers(self) -> tuple[memoryview, memoryview]:
         return serialize_weights(self.weights), self.optimizer.data

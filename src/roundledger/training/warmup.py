@@ -63,6 +63,8 @@ def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
     stripe_sum.add_payloads([payload] * update_count)
     state = StripeState.from_weights(recipe, codec.decode(payload, _PARAMETER_COUNT))
     advance_stripe(recipe, state, stripe_sum)
+    draft = state.create_draft().copy_shared_arrays()
+    draft.start_moment_updates(update_count)(0, stripe_sum.totals)
     decode_sum(recipe, 0, encode_sum(stripe_sum), update_count)
     measure_leverages(recipe, state, [payload], stripe_sum)
     StatisticsCollector(recipe, 0, stripe_sum, state, sketch_seed=b"").add_payloads([0], [payload])

@@ -26,6 +26,8 @@ Accumulator = NDArray[np.int32] | NDArray[np.int64]
 
 # Encoding saturates its input here, and no valid payload decodes to twice this magnitude.
 MAX_MAGNITUDE = 2**20
+# The square of the norm cap that limits nothing.
+MAX_SQUARED_CAP = (2 * MAX_MAGNITUDE) ** 2
 SCALE_BYTES = 2
 MAX_STORED_SCALE = 2**16 - 1
 # The outer optimizer adds this to its denominators, which the kernels of the leverage compute too.
@@ -138,8 +140,7 @@ class Codec(ABC):
 
 
 def _square_cap(norm_cap: int | None) -> int:
-    cap = 2 * MAX_MAGNITUDE if norm_cap is None else min(norm_cap, 2 * MAX_MAGNITUDE)
-    return cap * cap
+    return MAX_SQUARED_CAP if norm_cap is None else min(norm_cap**2, MAX_SQUARED_CAP)
 
 
 @jit

@@ -36,6 +36,8 @@ from roundledger.training.jit import jit, jit_inline, view_read_only
 Layout = tuple[int, int, int, int]
 # The indexes of some entries, and their codes or values.
 _Entries = tuple[Int32Array, Int32Array]
+# The scratch space of `encode_chunk`: a record's entries, a chunk's magnitudes, and its candidates.
+_Selection = tuple[_Entries, Int32Array, Int32Array]
 
 # The layout of large models, whose whole chunks `vector_kernels` takes.
 _VECTOR_LAYOUT = (57, 6, 1, 17)
@@ -201,30 +203,44 @@ def _read_bitmap(record: ByteArray, indexes: Int32Array, layout: Layout) -> int:
 
 
 @jit
+def allocate_selection(layout: Layout) -> _Selection:
+    return _allocate_entries(layout), np.empty(CHUNK_PARAMETERS, np.int32), allocate_candidates()
+
+
+@jit_inline
+def encode_chunk(
+    chunk: Int32Array, squared_cap: int, record: ByteArray, layout: Layout, selection: _Selection
+) -> int:
+    """Fill the zero-filled `record`. Return the count of the entries, which stay in `selection`."""
+    capacity, _, _, _ = layout
+    max_code, ((indexes, codes), magnitudes, candidates) = _get_max_code(layout), selection
+    peak = write_magnitudes(chunk, magnitudes)
+    for index in range(len(chunk), CHUNK_PARAMETERS):
+        magnitudes[index] = 0
+    entry_count = select_largest(magnitudes, capacity, indexes, candidates)
+    step = (peak + max_code - 1) // max_code
+    correlation, code_energy = 0, 0
+    for entry in range(entry_count):
+        magnitude = magnitudes[np.uint32(indexes[entry])]
+        code = max((magnitude + step // 2) // step, 1) if max_code > 1 else 1
+        codes[entry] = -code if chunk[np.uint32(indexes[entry])] < 0 else code
+        correlation += code * magnitude
+        code_energy += code * code
+    scale = fit_scale(correlation, code_energy, squared_cap * len(chunk))
+    if scale:
+        write_scale(record, min(scale, _get_max_scale(layout)))
+        write_entries(record, indexes, codes, entry_count, layout)
+    return entry_count
+
+
+@jit
 def _encode_chunks(
     values: Int32Array, squared_cap: int, records: ByteArray, layout: Layout
 ) -> None:
-    capacity, _, _, _ = layout
-    max_code = _get_max_code(layout)
-    indexes, codes = _allocate_entries(layout)
-    magnitudes, candidates = np.empty(CHUNK_PARAMETERS, np.int32), allocate_candidates()
+    selection = allocate_selection(layout)
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
-        peak = write_magnitudes(chunk, magnitudes)
-        magnitudes[len(chunk) :] = 0
-        entry_count = select_largest(magnitudes, capacity, indexes, candidates)
-        step = (peak + max_code - 1) // max_code
-        correlation, code_energy = 0, 0
-        for entry in range(entry_count):
-            magnitude = magnitudes[indexes[entry]]
-            code = max((magnitude + step // 2) // step, 1) if max_code > 1 else 1
-            codes[entry] = -code if chunk[indexes[entry]] < 0 else code
-            correlation += code * magnitude
-            code_energy += code * code
-        scale = fit_scale(correlation, code_energy, squared_cap * len(chunk))
-        if scale:
-            write_scale(records[chunk_index], min(scale, _get_max_scale(layout)))
-            write_entries(records[chunk_index], indexes, codes, entry_count, layout)
+        encode_chunk(chunk, squared_cap, records[chunk_index], layout, selection)
 
 
 @jit
