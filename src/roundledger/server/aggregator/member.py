@@ -33,6 +33,7 @@ from roundledger.server.aggregator.repair.maintenance import Maintenance, Stripe
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
 from roundledger.server.aggregator.repair.snapshot_copies import SnapshotCopier
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
+from roundledger.server.aggregator.rollback_throttle import RollbackThrottle
 from roundledger.server.aggregator.serve.downloads import DownloadHandler
 from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
@@ -100,8 +101,9 @@ class GroupMember:
         context = replace(shared.context, disk=cast(Disk, self._disk), problems=self.problems)
         self.stripe = stripe
         self._shared = shared
+        throttle = RollbackThrottle(ledger, stripe) if stripe.holds_one_state else None
         self.peers = peers = PeerGroup(
-            context, ledger, stripe.index, stripe.settings.peer_timeout_ms
+            context, ledger, stripe.index, stripe.settings.peer_timeout_ms, throttle
         )
 
         self.space = StripeSpace(shared.space, lambda: peers.is_member)

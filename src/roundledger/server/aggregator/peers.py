@@ -20,6 +20,7 @@ from roundledger.protocol.replies import NotFoundError, RequestError, Unavailabl
 from roundledger.protocol.rpc import Endpoint, NodeRole, Priority, ReplyT, RequestT, call_priority
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT, FETCH_UPDATES, FetchRequest
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.rollback_throttle import RollbackThrottle
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.verified import select_verified_updates
 from roundledger.server.aggregator.stripe import MAX_TRANSFER_BYTES, Stripe
@@ -37,8 +38,14 @@ class PeerGroup:
     """Its lists follow the ledger, so they can change at any await."""
 
     def __init__(
-        self, context: NodeContext, ledger: LedgerView, stripe_index: int, timeout_ms: int
+        self,
+        context: NodeContext,
+        ledger: LedgerView,
+        stripe_index: int,
+        timeout_ms: int,
+        throttle: RollbackThrottle | None = None,
     ) -> None:
+        self._throttle = throttle
         self._transport = context.transport
         self.is_receiving = context.is_receiving
         self._ledger = ledger
@@ -109,6 +116,9 @@ class PeerGroup:
     def is_suspected(self, name: str) -> bool:
         return self._health.is_suspected(name, get_monotonic_ms())
 
+    def _is_peer_silent(self) -> bool:
+        return self.is_member and any(map(self.is_suspected, self.member_names))
+
     def sort_by_health(self, names: list[str]) -> list[str]:
         return self._health.sort_nodes(names, get_monotonic_ms())
 
@@ -121,6 +131,8 @@ class PeerGroup:
         work_ms: int = 0,
     ) -> ReplyT:
         """Call one member, allowing it `work_ms` beyond the usual timeout."""
+        if self._throttle:
+            await self._throttle.delay_request(request, self._is_peer_silent)
         # No round waits for a node that is no member.
         token = call_priority.set(call_priority.get() if self.is_member else Priority.BULK)
         try:

@@ -11,6 +11,7 @@ from roundledger.protocol.replies import RequestError
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.rollback_throttle import MAX_COMMIT_WAIT_ROUND_FRACTION
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -21,8 +22,6 @@ from roundledger.training.aggregation import StripeState
 MAX_MISSING_ROUNDS = 64
 # A replay that waits for repair for this long, and as long as the last copy took, is given up.
 MIN_STALL_TIMEOUT_MS = 2_000
-# The sealed rounds may need this member for their majority, so its wait for them is bounded.
-MAX_COMMIT_WAIT_ROUND_FRACTION = 1 / 4
 # A low estimate of how fast a member reads and verifies a snapshot.
 LOADED_BYTES_PER_MS = 20_000
 
