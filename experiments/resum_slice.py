@@ -73,6 +73,16 @@ def run_node():
     node.main()
 
 
+def start_busy_process():
+    process = subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True)
+    os.sched_setaffinity(process.pid, [json.loads(os.environ[CORES_VARIABLE])[1]])
+    return process
+
+
+def read_peak_gigabytes(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1e6
+
+
 async def run_slice(path, options, own_options):
     """Return the times of the conviction and of the last new commit."""
     owner, times, observers = create_large_run(path, options), {}, []
@@ -105,15 +115,10 @@ async def run_slice(path, options, own_options):
                     replace_round = None
                 if own_options.slow and head_round >= options.equivocation_round - 1:
                     own_options.slow = False
-                    process = subprocess.Popen([sys.executable, "-c", "while True: pass"])
-                    stack.callback(process.kill)
-                    os.sched_setaffinity(process.pid, [json.loads(os.environ[CORES_VARIABLE])[1]])
+                    stack.callback(start_busy_process().kill)
                 if "committed" in times and not end_time:
                     end_time = time.time() + own_options.linger_seconds
-        peaks = {
-            name: int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1e6
-            for name, pid in cluster.get_pids().items()
-        }
+        peaks = {name: read_peak_gigabytes(pid) for name, pid in cluster.get_pids().items()}
     return times["convicted"], times["committed"], peaks
 
 
