@@ -11,7 +11,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.api.duty_versions import DutyVersions
-from roundledger.server.replica.leader.clock import MAX_STEP_MS, LedgerClock
+from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import (
     LIVENESS_TIMEOUT_MS,
@@ -261,11 +261,20 @@ def test_pauses_and_outages_do_not_use_up_a_deadline():
     assert leader.planner.clock.time_ms == 100 + MAX_STEP_MS
 
 
-def test_stalls_that_are_short_for_the_round_do_not_lengthen_it():
-    clock = LedgerClock(0, round_ms=90_000)
-    for now_ms in 0, 1_000, 2_000, 60_000:
-        clock.advance(now_ms)
-    assert clock.time_ms == 2_000 + 1_800
+@pytest.mark.parametrize(
+    ("round_ms", "host_count", "max_step_ms"),
+    [(90_000, 600, 1_800), (4_000, 600, 200), (5_000, 6_000, 400), (5_000, 20_000, 800)],
+)
+def test_stalls_that_are_short_for_the_round_or_the_fleet_do_not_lengthen_it(
+    round_ms, host_count, max_step_ms
+):
+    leader = ScriptedLeader(LedgerScript(round_ms=round_ms))
+    leader.add_reports()
+    leader.script.state.active_hosts.update(range(host_count))
+    leader.planner.advance_clock(leader.now_ms)
+    start_ms = leader.planner.clock.time_ms
+    leader.planner.advance_clock(leader.now_ms + 60_000)
+    assert leader.planner.clock.time_ms == start_ms + max_step_ms
 
 
 def test_ticks_stop_when_no_deadline_is_ahead():

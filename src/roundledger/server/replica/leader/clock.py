@@ -2,6 +2,9 @@
 
 from collections import Counter
 
+from roundledger.ledger.state import LedgerState
+from roundledger.planning.intervals import scale_timeout_ms
+
 # The leader reads its clock at least this often.
 CLOCK_INTERVAL_MS = 100
 # A gap between two readings that exceeds both of these means that the process was paused or could
@@ -10,11 +13,17 @@ MAX_STEP_MS = 2 * CLOCK_INTERVAL_MS
 MAX_STEP_ROUND_FRACTION = 1 / 50
 
 
+def compute_max_step_ms(state: LedgerState) -> int:
+    """A large fleet lengthens the leader's own steps, such as a draw or a check of its state."""
+    fleet_ms = scale_timeout_ms(state.manifest, MAX_STEP_MS, len(state.active_hosts))
+    return max(fleet_ms, int(MAX_STEP_ROUND_FRACTION * state.policy.round_ms))
+
+
 class LedgerClock:
     """Counts monotonic time while the leader runs and has a quorum."""
 
-    def __init__(self, time_ms: int, round_ms: int) -> None:
-        self.round_ms = round_ms
+    def __init__(self, time_ms: int, max_step_ms: int) -> None:
+        self.max_step_ms = max_step_ms
         self.time_ms = time_ms
         # The time that was not counted, by cause.
         self.uncounted_ms: Counter[str] = Counter()
@@ -24,8 +33,7 @@ class LedgerClock:
     def advance(self, now_ms: int) -> None:
         if self._last_reading_ms is not None:
             gap_ms = now_ms - self._last_reading_ms
-            max_step_ms = max(MAX_STEP_MS, int(MAX_STEP_ROUND_FRACTION * self.round_ms))
-            step_ms = 0 if self._stop_cause else min(gap_ms, max_step_ms)
+            step_ms = 0 if self._stop_cause else min(gap_ms, self.max_step_ms)
             self.time_ms += step_ms
             if gap_ms > step_ms:
                 self.uncounted_ms[self._stop_cause or "the leader was stalled"] += gap_ms - step_ms

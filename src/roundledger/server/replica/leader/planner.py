@@ -33,7 +33,11 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.probation import RequestTrial, Trial
-from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
+from roundledger.server.replica.leader.clock import (
+    CLOCK_INTERVAL_MS,
+    LedgerClock,
+    compute_max_step_ms,
+)
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
 from roundledger.server.replica.presence import RecentPresences, unpack_presence
@@ -72,7 +76,7 @@ class Planner:
         """No round becomes final before the ledger time `min_finality_ms`."""
         self._min_finality_ms = min_finality_ms
         self.leadership_id = leadership_id
-        self.clock = LedgerClock(state.time_ms, state.policy.round_ms)
+        self.clock = LedgerClock(state.time_ms, compute_max_step_ms(state))
         self.reports = GroupReports(
             state, scale_timeout_ms(state.manifest, settings.report_timeout_ms)
         )
@@ -146,7 +150,7 @@ class Planner:
 
     def advance_clock(self, now_ms: int) -> Blocker | None:
         """Return why ledger time stands still from now on, if it does."""
-        self.clock.round_ms = self._state.policy.round_ms  # The owner can amend it.
+        self.clock.max_step_ms = compute_max_step_ms(self._state)
         uncounted_ms = self.clock.uncounted_ms.total()
         self.clock.advance(now_ms)
         if gap_ms := self.clock.uncounted_ms.total() - uncounted_ms:
