@@ -172,3 +172,10 @@ def test_plans_during_an_outage_do_not_use_up_the_extensions():
         assert is_seal_delayed(guard, round_, live_count=0)
     for delay_ms, live_count in ((0, 2), (1, 3), (2 * ROUND_MS, 4)):
         assert is_seal_delayed(guard, round_, MAX_STALE_PRESENCE_MS + delay_ms, live_count)
+
+
+def test_round_with_the_usual_contributions_needs_no_count_of_live_hosts():
+    script = create_leader().script
+    script.accept_hosts(range(HOST_COUNT - 1))
+    delay, round_ = LowParticipationDelay(script.state, 50), script.state.open_round
+    assert not delay.find_seal_blocker(round_, round_.deadline_ms, lambda: pytest.fail("counted"))

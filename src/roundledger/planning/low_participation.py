@@ -45,11 +45,13 @@ class LowParticipationDelay:
             return None
         filled_count = count_delivered_slots(state, round_)
         expected_count = min(parent.contribution_count, len(state.active_hosts))
-        live_count = count_live_hosts()
-        extension, end_ms = self._extension, time_ms + state.policy.round_ms
-        if extension is None or extension.open_index != round_.open_index:
-            if not self._is_low(filled_count, expected_count):
-                return None
+        extension = self._extension
+        if extension and extension.open_index != round_.open_index:
+            extension = None
+        if extension is None and not self._is_low(filled_count, expected_count):
+            return None
+        live_count, end_ms = count_live_hosts(), time_ms + state.policy.round_ms
+        if extension is None:
             extension = self._extension = _Extension(round_.open_index, end_ms, live_count)
         has_returned = live_count >= max(1, 2 * extension.live_count)
         if has_returned and extension.return_count < MAX_RETURN_COUNT:
