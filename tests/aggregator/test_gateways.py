@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.replies import InvalidRequestError, RoundClosedError, UnavailableError
-from roundledger.protocol.rpc import caller_address
+from roundledger.protocol.rpc import caller_address, is_request_abandoned
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.aggregator.gateway import endpoints
 from roundledger.server.aggregator.gateway.backend import AggregatorBackend
@@ -138,6 +138,31 @@ async def test_upload_passes_the_queued_uploads_of_another_address():
     repeats = [cluster.forward_upload(repeated, "busy") for _ in range(4 * MAX_BATCH_COUNT)]
     await asyncio.gather(*repeats, cluster.forward_upload(other, "other"))
     assert addresses.index("other") < 2 * MAX_BATCH_COUNT
+
+
+@pytest.mark.parametrize("leaves_before_check", [True, False])
+@run_simulated
+async def test_upload_whose_client_has_left_does_not_reach_the_aggregator(leaves_before_check):
+    cluster = await GatewayCluster().start()
+    (abandoned,), (other,) = cluster.build_uploads(0), cluster.build_uploads(1)
+    gateway = cluster.gateway
+
+    async def send_and_leave():
+        own_task = asyncio.current_task()
+        is_request_abandoned.set(
+            lambda task: task is own_task and (leaves_before_check or verify.called)
+        )
+        return await cluster.forward_upload(abandoned)
+
+    with (
+        patch.object(gateway, "_verify_header", wraps=gateway._verify_header) as verify,
+        pytest.raises(UnavailableError, match="closed its connection"),
+    ):
+        await asyncio.create_task(send_and_leave())
+    assert verify.called != leaves_before_check
+    assert not cluster.call_counts[endpoints.START_UPLOADS]
+    for upload in other, abandoned:
+        assert await cluster.forward_upload(upload) is ContributionStatus.ACCEPTED
 
 
 @pytest.mark.parametrize(("key_count", "is_slow"), [(256, True), (8, False)])

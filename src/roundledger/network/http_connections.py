@@ -221,9 +221,9 @@ class ClientConnection(HttpStream):
         self.is_closed = True
         self._release_if_unused()
 
-    def is_abandoned(self) -> bool:
+    def is_abandoned(self, task: object) -> bool:
         """Tasks that the handler has started inherit its context, and may outlive the request."""
-        return self.is_closed and asyncio.current_task() is self._task
+        return self.is_closed and task is self._task
 
     async def read_body(self, body_bytes: int) -> Buffer:
         """Return the request's body. A client below the minimum rate is disconnected."""

@@ -37,9 +37,9 @@ connection_listener: ContextVar[Callable[[], None] | None] = ContextVar(
 # The address that the current request counts against. The nodes' own work counts as one address.
 NODE_ADDRESS = "nodes"
 caller_address: ContextVar[str] = ContextVar("caller_address", default=NODE_ADDRESS)
-# Returns whether the current task answers a client that has closed its connection.
-is_request_abandoned: ContextVar[Callable[[], bool]] = ContextVar(
-    "is_request_abandoned", default=bool
+# Takes a task, and returns whether it answers a client that has closed its connection.
+is_request_abandoned: ContextVar[Callable[[object], bool]] = ContextVar(
+    "is_request_abandoned", default=lambda task: False
 )
 # The authenticated node that sent the current request, if a node sent it.
 caller_node_name: ContextVar[str] = ContextVar("caller_node_name", default="")

@@ -88,7 +88,7 @@ class FairSemaphore:
                     await waiter
         except TimeoutError:
             raise UnavailableError(f"earlier requests took over {timeout_ms=}") from None
-        if is_request_abandoned.get()():
+        if is_request_abandoned.get()(asyncio.current_task()):
             raise UnavailableError("the client has closed its connection")
 
     def _enqueue_waiter(self, waiter: asyncio.Future[None], address: str) -> None:

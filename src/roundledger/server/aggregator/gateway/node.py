@@ -5,7 +5,9 @@ See journal/aggregator-gateways.md.
 
 import asyncio
 from collections import OrderedDict, deque
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from random import Random
 from typing import Any, NamedTuple, NoReturn
@@ -21,7 +23,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import ErrorReply, RequestError, UnavailableError, build_error
-from roundledger.protocol.rpc import Endpoint, Transport, caller_address
+from roundledger.protocol.rpc import Endpoint, Transport, caller_address, is_request_abandoned
 from roundledger.protocol.signatures import PublicKey, hash_verification, verify_signature
 from roundledger.server.aggregator.gateway import endpoints
 from roundledger.server.aggregator.ingest.payload_checks import PayloadCheck, verify_payload
@@ -41,6 +43,7 @@ MAX_BATCH_COUNT = 48
 MAX_BATCH_BYTES = 4 * MEBIBYTE
 MAX_CONCURRENT_BATCHES = 2
 
+_ABANDONED = ErrorReply(UnavailableError.code, "the client has closed its connection")
 _Outcome = asyncio.Future[UploadReply | ErrorReply]
 
 
@@ -49,6 +52,7 @@ class _QueuedUpload(NamedTuple):
     payload: memoryview
     outcome: _Outcome
     arrival_ms: int
+    is_abandoned: Callable[[], bool]
 
 
 class AggregatorGateway(Gateway):
@@ -129,6 +133,9 @@ class AggregatorGateway(Gateway):
         return None
 
     async def _forward_upload(self, upload: StripeUpload) -> UploadReply:
+        is_abandoned = partial(is_request_abandoned.get(), asyncio.current_task())
+        if is_abandoned():
+            raise build_error(_ABANDONED)
         address, outcome = caller_address.get(), asyncio.get_running_loop().create_future()
         digest = self._verify_header(upload.header)
         forwarded = endpoints.ForwardedUpload(
@@ -138,7 +145,7 @@ class AggregatorGateway(Gateway):
             digest,
             self._verify_payload(upload) if digest else None,
         )
-        queued = _QueuedUpload(forwarded, upload.payload, outcome, get_monotonic_ms())
+        queued = _QueuedUpload(forwarded, upload.payload, outcome, get_monotonic_ms(), is_abandoned)
         self._queues.setdefault(address, deque()).append(queued)
         self._has_queued.set()
         if isinstance(result := await outcome, UploadReply):
@@ -153,11 +160,15 @@ class AggregatorGateway(Gateway):
         batch_bytes = 0
         while self._queues and len(items) < MAX_BATCH_COUNT and batch_bytes < MAX_BATCH_BYTES:
             address, queue = self._queues.popitem(last=False)
-            items.append(item := queue.popleft())
-            batch_bytes += len(item.payload)
-            self._outcomes[item.forwarded.number] = item.outcome
+            item = queue.popleft()
             if queue:
                 self._queues[address] = queue
+            self._outcomes[item.forwarded.number] = item.outcome
+            if item.is_abandoned():
+                self._finish_uploads([(item.forwarded.number, _ABANDONED)])
+            else:
+                items.append(item)
+                batch_bytes += len(item.payload)
         now_ms = get_monotonic_ms()
         return endpoints.UploadBatch(
             self._outbox_id,
@@ -173,7 +184,8 @@ class AggregatorGateway(Gateway):
             while not self._queues:
                 self._has_queued.clear()
                 await self._has_queued.wait()
-            batch = self._take_batch()
+            if not (batch := self._take_batch()).uploads:
+                continue
             has_backlog = bool(self._queues)
             self._has_sent.set()
             try:
