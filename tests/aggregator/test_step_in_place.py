@@ -92,6 +92,8 @@ async def test_the_head_is_served_and_copied_while_the_next_commit_stalls():
     await wait_until(lambda: member.deriver.candidates)
     assert member.states.get_newest() is None
     assert member.deriver.get_derived_round() == 3
+    await wait_until(member.deriver.list_seal_results)  # Its delta is being stored.
+    assert member.deriver.candidates
     results = member.deriver.list_seal_results()
     await asyncio.sleep(cluster.state.policy.round_ms / 1000)
     assert [held.round_number for held in member.deriver.list_states()] == [3]

@@ -160,6 +160,8 @@ class StripeSum:
         if is_zeroed:
             self.totals.view(np.uint8).fill(0)  # For bytes, NumPy calls memset.
         self.update_count = 0
+        # A result of `compute_digest`, until the next change of the totals.
+        self.early_digest: Digest | None = None
 
     @classmethod
     def from_buffer(
@@ -199,7 +201,7 @@ class StripeSum:
 
     def reserve_totals(self, payload_count: int) -> Accumulator:
         """Return the totals, wide enough for `payload_count` more payloads."""
-        update_count = self.update_count + payload_count
+        update_count, self.early_digest = self.update_count + payload_count, None
         if update_count > MAX_UPDATE_COUNT:
             raise ValueError(f"update_count={update_count} exceeds {MAX_UPDATE_COUNT}")
         if update_count > self._max_int32_count:
@@ -212,6 +214,7 @@ class StripeSum:
             raise ValueError(
                 f"cannot subtract {len(payloads)} payloads at update_count={self.update_count}"
             )
+        self.early_digest = None
         self._codec.accumulate(payloads, self.totals, sign=-1)
         self.update_count -= len(payloads)
 

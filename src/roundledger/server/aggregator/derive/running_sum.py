@@ -1,21 +1,23 @@
 """The sum of a round's updates, built as they arrive so that little is left to do at the seal."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from roundledger.concurrency import compute_by_size
+from roundledger.concurrency import compute_by_size, get_monotonic_ms
 from roundledger.ledger.state import Round
 from roundledger.planning.intervals import compute_remaining_ms
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.server.aggregator.store.running_parity import RunningParity
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.training.aggregation import StripeSum
+from roundledger.training.aggregation import StripeSum, TotalsHasher
 
 # In this last share of a round, a batch waits for only this share of its payloads, because the
 # commit waits for all that remain at the seal.
@@ -24,6 +26,13 @@ LATE_BATCH_FRACTION = 1 / 4
 # Adding this many dense bytes takes about as long as the switch to a thread and back.
 MIN_BATCH_BYTES = 2 * MEBIBYTE
 MIN_BATCHES_PER_ROUND = 4
+# A large sum is completed and hashed once before the deadline, in case no further update is
+# accepted. That starts as early as this rate of one core requires, but at least this share of a
+# round early. See journal/digest-before-the-seal.md.
+EARLY_PARAMETERS_PER_MS = 200_000
+MIN_EARLY_ROUND_FRACTION = 1 / 200
+# An acceptance ends that hash after a part of this many totals, or about 15 ms.
+HASHED_PART_PARAMETERS = 2**23
 
 # Adds the payloads of these update digests to the sum.
 AddBatch = Callable[[StripeSum, Sequence[Digest], Sequence[Buffer]], Awaitable[None]]
@@ -52,9 +61,18 @@ class RunningSum:
         self._arrival_count = len(self._list_arrivals()) if start else 0
         has_parity = builds_parity and not start
         self.parity = RunningParity(store.stripe.payload_bytes) if has_parity else None
+        # The ledger time from which `_early_ms` was estimated, and the timer that announces it.
+        self._estimated_time_ms = -1
+        self._early_ms = math.inf
+        self._early_timer: asyncio.TimerHandle | None = None
+        self._has_tried_early = False
 
     async def add_arrivals(self) -> None:
         """Add stored updates, on the assumption that the ledger will accept them."""
+        if self._is_early_digest_due():
+            self._has_tried_early = True
+            with suppress(DamagedRecordError):
+                await self._hash_accepted()
         arrivals, state, stripe = self._list_arrivals(), self._store.ledger.state, self._stripe
         is_late = compute_remaining_ms(state) < LATE_ROUND_FRACTION * state.policy.round_ms
         dense_count = min(
@@ -85,6 +103,53 @@ class RunningSum:
             self._sum, self._digests, self.parity = None, Counter(), None
         await self._add_updates(list((sealed - self._digests).elements()))
         return await self._obtain_sum()
+
+    def _find_open_round(self) -> Round | None:
+        round_ = self._store.ledger.state.open_round
+        identity = self.round_number, self.base_digest
+        is_own = round_ and (round_.round_number, round_.base_digest) == identity
+        return round_ if round_ and is_own and not round_.has_roster else None
+
+    def _is_early_digest_due(self) -> bool:
+        """Ledger time advances only with entries, so a timer causes the call that returns True."""
+        state, stripe = self._store.ledger.state, self._stripe
+        if self._has_tried_early or not (stripe.holds_one_state and self._find_open_round()):
+            return False
+        now_ms, round_ms = get_monotonic_ms(), state.policy.round_ms
+        if state.time_ms != self._estimated_time_ms:
+            work_ms = stripe.held_stripe_count * stripe.parameter_count / EARLY_PARAMETERS_PER_MS
+            lead_ms = max(MIN_EARLY_ROUND_FRACTION * round_ms, work_ms)
+            delay_ms = compute_remaining_ms(state) - int(
+                min(lead_ms, LATE_ROUND_FRACTION * round_ms)
+            )
+            self._estimated_time_ms, self._early_ms = state.time_ms, now_ms + delay_ms
+            if self._early_timer:
+                self._early_timer.cancel()
+            # Timers may fire a millisecond early.
+            self._early_timer = asyncio.get_running_loop().call_later(
+                (max(0, delay_ms) + 1) / 1000, self._store.changes.notify_routine
+            )
+        return now_ms >= self._early_ms
+
+    async def _hash_accepted(self) -> None:
+        """Do nothing while many updates await acceptance, which would change the sum again."""
+        if not (round_ := self._find_open_round()):
+            return
+        digests, arrival_count = round_.list_update_digests(), len(self._list_arrivals())
+        max_waiting_count = LATE_BATCH_FRACTION * self._stripe.sum_batch_count
+        holds_all = all(self._store.rounds.holds(self.round_number, item) for item in digests)
+        if not (digests and holds_all) or arrival_count - len(digests) > max_waiting_count:
+            return
+        self._arrival_count = arrival_count
+        stripe_sum = await self.correct(digests)
+        hasher = TotalsHasher(stripe_sum.update_count)
+        for start in range(0, len(stripe_sum.totals), HASHED_PART_PARAMETERS):
+            current = self._store.ledger.state.rounds.get(RoundNumber(self.round_number))
+            if current is None or current.contribution_count != len(digests):
+                return
+            part = stripe_sum.totals[start : start + HASHED_PART_PARAMETERS]
+            await asyncio.to_thread(hasher.update, part)
+        stripe_sum.early_digest = hasher.digest()
 
     async def _obtain_sum(self) -> StripeSum:
         """Allocate late, when the previous round's sum has usually released its memory."""

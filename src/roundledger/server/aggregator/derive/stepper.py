@@ -62,7 +62,12 @@ class Stepper:
         return step
 
     async def hash_step(self, step: Step, seal_index: int) -> HeldState:
-        aggregate, *digests = await self._hash_draft(step.draft, step.stripe_sum.compute_digest)
+        """An early digest serves one result, so a second derivation hashes the totals again."""
+        aggregate, step.stripe_sum.early_digest = step.stripe_sum.early_digest, None
+        if aggregate:
+            digests = await self._hash_draft(step.draft)
+        else:
+            aggregate, *digests = await self._hash_draft(step.draft, step.stripe_sum.compute_digest)
         result = StripeResult(aggregate, step.delta_digest, *digests)
         commit = StripeCommit(step.round_number, seal_index, step.stripe_sum.update_count, result)
         self._store.deltas.put(step.delta_digest, step.delta)  # Reads may have displaced it.
