@@ -50,7 +50,7 @@ class UploadHandler:
         self._admission = replicator.admission
         self._pending = pending
         self._detector = detector
-        self._batches = UploadBatches(store.ledger, store.stripe)
+        self._batches = UploadBatches(store.ledger, store.stripe, self._admission)
         self._limiter = KeyLimiter(lambda: store.ledger.state.position)
 
     async def handle_upload(self, upload: StripeUpload) -> UploadReply:
