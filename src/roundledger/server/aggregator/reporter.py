@@ -28,6 +28,7 @@ MIN_SLOW_WRITE_MS = 250
 SLOW_WRITE_ROUND_FRACTION = 1 / 200
 # Headers wait for others for at most this share of the time to the deadline.
 BATCHING_REMAINING_FRACTION = 1 / 32
+DISK_CHECKS_PER_ROUTINE_DELAY = 3
 
 
 class Reporter:
@@ -63,7 +64,7 @@ class Reporter:
 
     async def _watch_disk(self) -> NoReturn:
         while True:
-            delay_ms = compute_routine_delay_ms(self._ledger.state)
+            delay_ms = compute_routine_delay_ms(self._ledger.state) / DISK_CHECKS_PER_ROUTINE_DELAY
             await asyncio.sleep(max(self._settings.report_interval_ms, delay_ms) / 1000)
             had_space = self._space.can_open_round()
             await self._space.measure_disk()

@@ -88,7 +88,9 @@ class _Lane:
     def list_due_rounds(self, version: int) -> None:
         repair, retries, now_ms = self.repair, self.repair.retries, get_monotonic_ms()
         self.listed_version = version
-        self.latest_ms = now_ms + (repair.poll_interval_ms or math.inf)
+        self.latest_ms = math.inf
+        if interval_ms := repair.poll_interval_ms:  # All lanes of a process wake up together.
+            self.latest_ms = now_ms + interval_ms - now_ms % interval_ms
         numbers = set(repair.list_rounds()) - self.running_rounds
         for number in retries.failures.keys() - numbers - self.running_rounds:
             del retries.failures[number]

@@ -11,8 +11,8 @@ from roundledger.protocol import entries
 from roundledger.protocol.draws import DrawAudits, UpdateAuditors
 from roundledger.server.aggregator.tasks import ChangeSignal
 
-ROUTINE_DELAYS_PER_ROUND = 90
-MAX_ROUTINE_DELAY_MS = 1_000
+ROUTINE_DELAYS_PER_ROUND = 30
+MAX_ROUTINE_DELAY_MS = 3_000
 # A round has thousands of these entries, and none makes a stripe's background work urgent.
 _ROUTINE_COMMANDS = (
     entries.Accept,
@@ -32,7 +32,7 @@ def is_routine_command(command: entries.Command | None) -> bool:
 
 def compute_routine_delay_ms(state: LedgerState) -> int:
     """Return 0 while hosts wait for a commit, or for a rollback's rounds to be summed again."""
-    if state.last_opened_round > state.head_round + 1 or state.sealed_rounds:
+    if len(state.open_rounds) > 1 or state.sealed_rounds:
         return 0
     return min(MAX_ROUTINE_DELAY_MS, state.policy.round_ms // ROUTINE_DELAYS_PER_ROUND)
 
