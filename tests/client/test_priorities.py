@@ -38,7 +38,9 @@ def build_task(round_number, reason=AuditReason.SAMPLE):
         # The slot must start after 2.75 s, so two steps of the audit fit before it.
         (5, build_task(1), True, 7),
         (8, build_task(1), True, 8),
-        (8, build_task(1), False, 16),
+        (8, build_task(1), False, 8),
+        (2, build_task(1), False, 4),
+        (2, build_task(1, AuditReason.REPEAT), False, 2),
     ],
 )
 def test_older_audit_precedes_the_slot_while_that_has_slack(
@@ -140,8 +142,11 @@ def test_ranks_change_as_the_slots_deadline_approaches():
         priorities.plan_slot(8, loop.time() + 5)
         # Without a deadline, and the timer of the previous slot no longer applies.
         priorities.plan_slot(9, None)
+        assert list_ranks(engine, tasks) == [2, 1, 1, 3, 3]
         await asyncio.sleep(5)
-        assert list_ranks(engine, tasks) == [2, 1, 1, 1, 3]
+        assert list_ranks(engine, tasks) == [2, 1, 3, 3, 3]
+        priorities.plan_slot(9, None)  # Another host's slot.
+        assert list_ranks(engine, tasks)[0] == 0
         priorities.plan_slot(9, loop.time() + 10)
         assert list_ranks(engine, tasks) == [2, 1, 1, 3, 3]
         await asyncio.sleep(3)  # Longer than one execution.

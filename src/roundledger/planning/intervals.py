@@ -80,6 +80,14 @@ def _compute_batching_ms(manifest: Manifest, policy: Policy, host_count: int) ->
 
 
 def compute_remaining_ms(state: LedgerState) -> int:
-    """Return the time from the latest entry to the open round's deadline, or 0."""
-    round_ = state.open_round
-    return max(0, round_.deadline_ms - state.time_ms) if round_ and not round_.has_roster else 0
+    """Return the time from the latest entry to the open round's deadline, or 0.
+
+    A recomputed round has no deadline, so its unfilled share of a round length stands in for it.
+    """
+    if (round_ := state.open_round) is None:
+        return 0
+    if not round_.has_roster:
+        return max(0, round_.deadline_ms - state.time_ms)
+    roster_count = len(round_.host_indexes)
+    unfilled_count = roster_count - round_.contribution_count
+    return state.policy.round_ms * unfilled_count // max(1, roster_count)

@@ -8,8 +8,11 @@
 | 3    | Other audits                                                                 |
 
 Hosts are training on the contributions of rank 1, so a fake among them wastes the slot anyway. But
-a late slot delays its own audit, so one with a deadline yields only to first audits and their
-duplicates, and only for the time of one execution. See journal/audits-at-acceptance.md.
+a late slot delays its own audit, so it yields only to first audits and their duplicates, and only
+for the time of one execution. See journal/audits-at-acceptance.md.
+
+The whole fleet waits for a recomputed slot. The first of a round is planned as if it had a round
+length, and a further one has no slack. See journal/recomputation-at-scale.md.
 """
 
 import asyncio
@@ -53,8 +56,8 @@ class DevicePriorities:
         # Of the latest slot. The engine's speed is that of a lower slot.
         self._work_factor = 1
         self._is_slot_urgent = False
-        # Until when audits may precede the slot. None for a recomputed slot.
-        self._yield_end_time: float | None = None
+        # Until when audits may precede the slot.
+        self._yield_end_time = -math.inf
         self._urgency_timer: asyncio.TimerHandle | None = None
         engine.rank_job = self._rank_job
 
@@ -68,23 +71,23 @@ class DevicePriorities:
         self, round_number: int, deadline_time: float | None, work_factor: int = 1
     ) -> None:
         """Make room for a slot that has just opened. A recomputed one has no `deadline_time`."""
-        self._slot_round, self._is_slot_urgent = round_number, False
+        loop, is_further = asyncio.get_running_loop(), round_number == self._slot_round
+        self._slot_round, self._work_factor = round_number, work_factor
         if self._urgency_timer:
             self._urgency_timer.cancel()
-        if deadline_time is None:
-            self._yield_end_time = None
-            self._engine.cancel_reservation()
-            self._engine.reschedule_jobs()
-            return
-        self._work_factor = work_factor
-        loop, start_time = asyncio.get_running_loop(), self._find_latest_start(deadline_time)
+        end_time = loop.time() + (0 if is_further else self.round_seconds)
+        start_time = self._find_latest_start(end_time if deadline_time is None else deadline_time)
         self._yield_end_time = loop.time() + COMPUTE_MARGIN * self._estimate_slot_seconds()
         # Another job's step cannot be interrupted, so none may begin later than this.
         urgency_time = start_time - self._engine.estimate_speed().step_seconds
         self._is_slot_urgent = urgency_time <= loop.time()
         if not self._is_slot_urgent:
             self._urgency_timer = loop.call_at(urgency_time, self._expire_slack)
-        self._engine.reserve_device(start_time, deadline_time)
+        if deadline_time is None:
+            self._engine.cancel_reservation()
+            self._engine.reschedule_jobs()
+        else:
+            self._engine.reserve_device(start_time, deadline_time)
 
     def release_slot(self) -> None:
         """End the reservation of a slot that was closed before its computation ended."""
@@ -123,7 +126,7 @@ class DevicePriorities:
         # An audit that the ledger does not list is the participant's own choice.
         index, reason = self._audits.get(slot, (0, AuditReason.BEST_EFFORT))
         is_urgent = reason is not AuditReason.BEST_EFFORT and slot.round_number < self._slot_round
-        if is_urgent and self._yield_end_time is not None:
+        if is_urgent:
             has_time = asyncio.get_running_loop().time() < self._yield_end_time
             is_urgent = has_time and reason.is_unanswered
         return (1 if is_urgent else 3, index)

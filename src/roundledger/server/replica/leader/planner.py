@@ -20,7 +20,11 @@ from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.planning.conviction_bursts import find_burst_blocker
-from roundledger.planning.intervals import compute_entry_spacing_ms, scale_timeout_ms
+from roundledger.planning.intervals import (
+    compute_entry_spacing_ms,
+    compute_remaining_ms,
+    scale_timeout_ms,
+)
 from roundledger.planning.low_participation import LowParticipationDelay
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
@@ -51,6 +55,8 @@ LIVENESS_TIMEOUT_MS = 2_500
 RECONNECT_TIMEOUT_MS = 4_000
 # Scheduling audits scans every non-final contribution, so its interval grows with the fleet.
 PARTICIPANTS_PER_SCHEDULING_MS = 100
+# A plan of substitutes takes about 4 us per host, so this keeps it to a sixth of the leader's time.
+HOSTS_PER_SUBSTITUTE_PLAN_MS = 40
 # A gap of this length between two schedulings means that the leader was not serving.
 MAX_SCHEDULING_GAP_MS = 1_000
 # Every host idles from a seal to its commit, and draws, assignments and finalizations would occupy
@@ -98,7 +104,7 @@ class Planner:
         self._last_scheduling_time_ms = state.time_ms
         self._needs_scheduling = True
         self._commit_wait_end_ms = 0
-        self._next_accept_ms = self._next_audit_plan_ms = 0
+        self._next_accept_ms = self._next_audit_plan_ms = self._next_substitute_plan_ms = 0
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
         log_index = self._state.log_index if report.log_index is None else report.log_index
@@ -215,17 +221,21 @@ class Planner:
         if self._needs_scheduling:
             interval_ms = len(self._state.participants) // PARTICIPANTS_PER_SCHEDULING_MS
         if (timeout_ms := self._substitutes.next_timeout_ms) is not None:
-            interval_ms = min(interval_ms, timeout_ms - self._last_scheduling_time_ms)
+            min_interval_ms = self._next_substitute_plan_ms - self._last_scheduling_ms
+            timeout_interval_ms = max(min_interval_ms, timeout_ms - self._last_scheduling_time_ms)
+            interval_ms = min(interval_ms, timeout_interval_ms)
         due_ms = self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
         return max(due_ms, self._commit_wait_end_ms) if self._state.sealed_rounds else due_ms
 
     def _take_due_headers(self, now_ms: int) -> tuple[SignedHeader, ...]:
         """Headers wait for others only while the round could not seal, with or without them."""
         state, round_, interval_ms = self._state, self._state.open_round, 0
-        if round_ and not round_.has_roster:
+        if round_:
             header_count = round_.contribution_count + self._headers.count_unjudged()
-            if header_count < len(state.active_hosts):
+            if header_count < len(round_.host_indexes if round_.has_roster else state.active_hosts):
                 remaining_ms = round_.deadline_ms - self.clock.time_ms
+                if round_.has_roster:
+                    remaining_ms = compute_remaining_ms(state)
                 interval_ms = int(remaining_ms * ACCEPT_INTERVAL_FRACTION)
         if interval_ms > 0 and now_ms < self._next_accept_ms:
             return ()
@@ -303,15 +313,24 @@ class Planner:
     ) -> Iterator[Command]:
         for packed in self._presences.remove_expired(now_ms):
             self._audits.remove_presence(unpack_presence(packed))
-        candidates = self._presences.iterate_substitutes()
         if now_ms >= self._next_audit_plan_ms and request_draws():
             self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
             is_reconnecting = now_ms < self._reconnect_end_ms
             yield from self._audits.plan_commands(self.clock.time_ms, is_reconnecting)
         self.finality_blocker = self._audits.blocker or self.finality_blocker
+        yield from self._plan_substitutes(now_ms)
+
+    def _plan_substitutes(self, now_ms: int) -> Iterator[Command]:
         live_indexes: Set[ParticipantIndex] = self._state.participants.keys()
-        if now_ms >= self._reconnect_end_ms and self._substitutes.list_incomplete_rounds():
-            live_indexes = self._presences.list_indexes()
+        if self._substitutes.list_incomplete_rounds():
+            if now_ms < self._next_substitute_plan_ms:
+                self._needs_scheduling = True
+                return
+            interval_ms = len(self._state.active_hosts) // HOSTS_PER_SUBSTITUTE_PLAN_MS
+            self._next_substitute_plan_ms = now_ms + interval_ms
+            if now_ms >= self._reconnect_end_ms:
+                live_indexes = self._presences.list_indexes()
+        candidates = self._presences.iterate_substitutes()
         yield from self._substitutes.plan_commands(self.clock.time_ms, candidates, live_indexes)
 
     def _count_live_hosts(self) -> int:
