@@ -46,6 +46,12 @@ class SetRepeatRate(Record, frozen=True, tag="repeat_rate"):
     rate: RepeatRate
 
 
+class SetRepeatWeights(Record, frozen=True, tag="repeat_weights"):
+    """Changes the weights of the draws for contributions that have a pass. They apply at once."""
+
+    weights: tuple[AuditorWeight, ...]
+
+
 class DrawKind(StrEnum):
     """How an auditor came to have an audit."""
 

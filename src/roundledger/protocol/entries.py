@@ -8,7 +8,13 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.closing import ClosingStatement
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
+from roundledger.protocol.draws import (
+    DrawAudits,
+    RequestRechecks,
+    SetRepeatRate,
+    SetRepeatWeights,
+    UpdateAuditors,
+)
 from roundledger.protocol.encoding import Buffer, NamedRecord, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
@@ -252,6 +258,7 @@ Command = (
     | RecordLevel
     | RequestTrial
     | SetRepeatRate
+    | SetRepeatWeights
     | AdvanceMove
 )
 

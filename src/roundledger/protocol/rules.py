@@ -80,6 +80,8 @@ class Rules:
     exhausts_pending_probations: bool = False
     # A trial continues after its round is final.
     keeps_trials: bool = False
+    # The leader can give repeats other weights than first audits.
+    has_repeat_weights: bool = False
 
 
 # A disproved pass changes only certificates in version 1, so that rule needs no revision there.
@@ -124,6 +126,7 @@ REVISION_3 = replace(
     REVISION_2,
     removes_in_parts=True,
     keeps_trials=True,
+    has_repeat_weights=True,
     exhausts_pending_probations=True,
     repeats_final_audits=True,
     keeps_windows=True,

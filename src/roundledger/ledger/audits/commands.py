@@ -21,7 +21,14 @@ from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
+from roundledger.protocol.draws import (
+    AuditorWeight,
+    DrawAudits,
+    RequestRechecks,
+    SetRepeatRate,
+    SetRepeatWeights,
+    UpdateAuditors,
+)
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     LogIndex,
@@ -42,6 +49,7 @@ AuditCommand = (
     | StartProbation
     | RequestTrial
     | SetRepeatRate
+    | SetRepeatWeights
 )
 
 
@@ -74,6 +82,17 @@ def _record_screens(
         select_contribution(state, round_, host_index, AuditReason.SCREEN)
 
 
+def _set_repeat_weights(state: LedgerState, weights: Sequence[AuditorWeight]) -> None:
+    if not state.rules.has_repeat_weights:
+        raise RejectedCommandError("repeats can have their own weights only under revision 3")
+    state.audits.pool.repeat_weights |= {
+        item.auditor_index: item.weight
+        for item in weights
+        if item.auditor_index in state.active_auditors
+    }
+    invalidate_draws(state)
+
+
 def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
     draws_at_acceptance = state.rules.draws_at_acceptance
     match command:
@@ -94,6 +113,8 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
             if not state.rules.raises_repeat_rate:
                 raise RejectedCommandError("the repeat rate can be raised only under revision 2")
             state.audits.pool.repeat_ppm = rate.repeat_ppm
+        case SetRepeatWeights(weights):
+            _set_repeat_weights(state, weights)
         case entries.RenewBeacon() if draws_at_acceptance:
             renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:

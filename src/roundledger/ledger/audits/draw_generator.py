@@ -113,7 +113,8 @@ def _draw_auditors(
     message: Message,
     allocated: Integers,
     auditors: Integers,
-    ends: Integers,
+    first_ends: Integers,
+    repeat_ends: Integers,
     draw_counts: Integers,
     kinds: Integers,
     stops: Integers,
@@ -131,6 +132,8 @@ def _draw_auditors(
             drawn[stop], stop, kind = first_choice, stop + 1, KindCode.ALLOCATED
         else:
             kind = KindCode.REPLACEMENT if contribution.replacement_count else KindCode.FRESH
+            is_repeat = contribution.pass_count and not contribution.replacement_count
+            ends = repeat_ends if is_repeat else first_ends
             for _ in range(draw_counts[offset]):
                 drawn[stop] = _draw_weighted(table, row, message, auditors, ends, drawn[start:stop])
                 stop += drawn[stop] != MISSING
@@ -168,6 +171,13 @@ class _PoolVersion:
     @cached_property
     def share_ends(self) -> Integers:
         return compute_share_ends(self._state.audits.pool, self._indexes)
+
+    @cached_property
+    def repeat_share_ends(self) -> Integers:
+        pool = self._state.audits.pool
+        if not pool.repeat_weights:
+            return self.share_ends
+        return compute_share_ends(pool, self._indexes, is_repeat=True)
 
     def verify_columns(self) -> None:
         """A draw's digest covers the state's dictionaries, and not their copies in the table."""
@@ -268,7 +278,8 @@ class DrawGenerator:
         counts = np.maximum(1, np.minimum(counts, len(table.participants)))
         kinds, stops, drawn = counts.copy(), counts.copy(), np.zeros(counts.sum(), np.int64)
         message = self._create_message("auditor", round_number, 6)
-        choices = self._get_allocated(round_number), pool.auditors, pool.share_ends
+        ends = pool.share_ends, pool.repeat_share_ends
+        choices = self._get_allocated(round_number), pool.auditors, *ends
         _draw_auditors(table.arrays, rows, message, *choices, counts, kinds, stops, drawn)
         indexes = tuple(table.list_indexes(drawn[: stops[-1]]))
         return kinds, [indexes[start:stop] for start, stop in pairwise([0, *stops.tolist()])]

@@ -105,9 +105,10 @@ def _encode_pool(state: LedgerState) -> list[Raw]:
     audits, pool = state.audits, state.audits.pool
     rounds = (item for item in state.rounds.values() if item.round_number > audits.revealed_round)
     terms = [(round_.audits.policy, round_.audits.allocation) for round_ in rounds]
-    return [
-        Raw(msgpack.encode(item)) for item in (pool.ready, pool.weights, pool.fleet_size, terms)
-    ]
+    inputs: list[object] = [pool.ready, pool.weights, pool.fleet_size, terms]
+    if pool.repeat_weights:
+        inputs.append(pool.repeat_weights)
+    return [Raw(msgpack.encode(item)) for item in inputs]
 
 
 def _hash_inputs(state: LedgerState, encoded_pool: list[Raw]) -> Digest:

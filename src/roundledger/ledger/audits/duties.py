@@ -11,7 +11,7 @@ from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.audits.version1.offers import list_offers
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import MISSING, KindCode, Location, ReasonCode, RowSet, Status
 from roundledger.ledger.table.storage import Table, read_column
 from roundledger.ledger.table.views import REASONS
@@ -32,6 +32,9 @@ from roundledger.protocol.probation import StartProbation
 DEFERRED_ROUND_COUNT = 3
 # From this age on, finality waits for it, so it precedes the first audits of later rounds.
 OVERDUE_ROUND_COUNT = 5
+# Repeats with their own weights can fill a fleet's idle time for many rounds. They follow all first
+# audits until their round is overdue, and has only this percentage of its audits left.
+LAST_AUDIT_PERCENT = 12
 _UNCOUNTED_REASONS = {
     KindCode.DUPLICATE.value: AuditReason.DUPLICATE,
     KindCode.SPARE.value: AuditReason.BEST_EFFORT,
@@ -39,10 +42,26 @@ _UNCOUNTED_REASONS = {
 _ASSIGNED, _UNCOUNTED = Status.ASSIGNED.value, Status.UNCOUNTED.value
 
 
-def rank_repeat(state: LedgerState, round_number: int) -> float:
-    """Return the position of a repeat of `round_number` among the rounds of first audits."""
-    is_overdue = round_number + OVERDUE_ROUND_COUNT <= state.last_opened_round
-    return round_number if is_overdue else round_number + DEFERRED_ROUND_COUNT + 0.5
+def awaits_last_audits(state: LedgerState, round_: Round, max_percent: int) -> bool:
+    """Return whether `round_` is overdue, with at most `max_percent` of its audits pending."""
+    pending_count = round_.audits.count_members(RowSet.REQUIRED)
+    return (
+        round_.round_number + OVERDUE_ROUND_COUNT <= state.last_opened_round
+        and 100 * pending_count <= max_percent * round_.contribution_count
+    )
+
+
+def rank_repeat(state: LedgerState, round_: Round, has_pass: bool) -> float:
+    """Return the position of an audit that is not the first execution among those that are.
+
+    Those rank as their round numbers. `has_pass` is false if only a duplicate has passed.
+    """
+    number = round_.round_number
+    if has_pass and state.audits.pool.repeat_weights:
+        is_overdue = awaits_last_audits(state, round_, LAST_AUDIT_PERCENT)
+        return number if is_overdue else number + state.policy.history_bound + DEFERRED_ROUND_COUNT
+    is_overdue = number + OVERDUE_ROUND_COUNT <= state.last_opened_round
+    return number if is_overdue else number + DEFERRED_ROUND_COUNT + 0.5
 
 
 def _find_task_reason(table: Table, row: int, auditor: int | None) -> AuditReason:
@@ -75,9 +94,11 @@ def _build_tasks(
         if reason is AuditReason.DUPLICATE:
             reason = AuditReason.SAMPLE  # The sort is stable, so a later draw cannot displace it.
         elif reason is AuditReason.REPEAT and state.rules.draws_at_acceptance:
-            if round_number + DEFERRED_ROUND_COUNT > state.last_opened_round:
-                return AUDIT_PRIORITIES[AuditReason.DUPLICATE], state.last_opened_round + 1
-            return AUDIT_PRIORITIES[AuditReason.SAMPLE], rank_repeat(state, round_number)
+            has_pass = bool(table.columns["pass_count"][task.contribution_id - table.first_id])
+            rank = rank_repeat(state, state.rounds[round_number], has_pass)
+            is_deferred = rank > state.last_opened_round + 1
+            reason = AuditReason.DUPLICATE if is_deferred else AuditReason.SAMPLE
+            return AUDIT_PRIORITIES[reason], rank
         return AUDIT_PRIORITIES[reason], round_number
 
     tasks = tuple(map(build_task, ids))

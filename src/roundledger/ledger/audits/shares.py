@@ -59,12 +59,17 @@ def compute_shares(
     return shares, ranking
 
 
-def compute_ready_shares(pool: AuditorPool, ready: Sequence[ParticipantIndex]) -> Integers:
+def compute_ready_shares(
+    pool: AuditorPool, ready: Sequence[ParticipantIndex], is_repeat: bool = False
+) -> Integers:
     """`ready` has the members of `pool.ready`, in the order of the result."""
-    weights = np.fromiter(map(pool.weights.get, ready, repeat(0)), np.int64)
+    weights_by_index = pool.repeat_weights if is_repeat else pool.weights
+    weights = np.fromiter(map(weights_by_index.get, ready, repeat(0)), np.int64)
     return compute_shares(np.array(ready, np.int64), weights, compute_cap_size(pool))[0]
 
 
-def compute_share_ends(pool: AuditorPool, ready: Sequence[ParticipantIndex]) -> Integers:
+def compute_share_ends(
+    pool: AuditorPool, ready: Sequence[ParticipantIndex], is_repeat: bool = False
+) -> Integers:
     """Return 0 and then the running total of the shares. A number below the last selects a key."""
-    return np.concatenate(([0], compute_ready_shares(pool, ready).cumsum()))
+    return np.concatenate(([0], compute_ready_shares(pool, ready, is_repeat).cumsum()))

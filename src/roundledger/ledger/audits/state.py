@@ -96,6 +96,8 @@ class AuditorPool(Struct):
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # Of the latest `SetRepeatRate`.
     repeat_ppm: int = 0
+    # Until it has an entry, `weights` apply to repeats too.
+    repeat_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
 class DisprovedPass(Struct, frozen=True):

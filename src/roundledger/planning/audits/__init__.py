@@ -2,6 +2,7 @@
 
 base, version1, version2    a planner for each ledger version
 auditors, timeouts          who is online, and whose audits have timed out
+late_hosts                  whose own slot is overdue
 devices, weights, queues    each key's speed, capacity and pending work
 idle_work, answer_times     duplicates, spare audits and probes, and which audits end late
 repeats, spares             how many passes are repeated, and which others get a spare audit

@@ -75,8 +75,12 @@ class AnswerPredictor:
         offsets_by_row = np.full(len(table.contributions), MISSING)
         offsets_by_row[rows] = np.arange(len(rows))
         offsets, assigned_ms = offsets_by_row[queued.rows], queued.assignments["time_ms"]
-        repeat_ranks = np.array([rank_repeat(state, number) for number in state.rounds])
-        repeat_ranks = repeat_ranks[queued.round_numbers - state.final_round - 1]
+        repeat_ranks = np.array(
+            [
+                [rank_repeat(state, i, False), rank_repeat(state, i, True)]
+                for i in state.rounds.values()
+            ]
+        )[queued.round_numbers - state.final_round - 1, queued.has_pass.astype(np.int64)]
         ranks = np.where(offsets != MISSING, queued.round_numbers, repeat_ranks)
         jobs = np.lexsort((queued.rows, assigned_ms, ranks, queued.auditors))
         jobs = jobs[((offsets != MISSING) | queued.is_awaited)[jobs]]

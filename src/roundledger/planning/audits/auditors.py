@@ -1,6 +1,6 @@
 """Keeps a version 2 ledger's pool of auditors current: presence, timeouts and weights."""
 
-from collections.abc import Set
+from collections.abc import Iterator, Mapping, Set
 
 import numpy as np
 
@@ -12,13 +12,19 @@ from roundledger.ledger.audits.pool import (
     is_pool_short,
 )
 from roundledger.ledger.state import LedgerState
-from roundledger.ledger.table.layout import Integers
+from roundledger.ledger.table.layout import Floats, Integers
 from roundledger.planning.audits.devices import DeviceEstimator
+from roundledger.planning.audits.late_hosts import find_late_hosts
 from roundledger.planning.audits.queues import list_queued_audits
 from roundledger.planning.audits.repeats import has_enough_operators, select_repeat_ppm
 from roundledger.planning.audits.timeouts import TimeoutPlanner
-from roundledger.planning.audits.weights import DUE_SHARE, Devices, compute_idle_capacities
-from roundledger.protocol.draws import AuditorWeight, UpdateAuditors
+from roundledger.planning.audits.weights import (
+    DUE_SHARE,
+    Devices,
+    compute_idle_capacities,
+    divide_audits,
+)
+from roundledger.protocol.draws import AuditorWeight, SetRepeatWeights, UpdateAuditors
 from roundledger.protocol.entries import Command, Tick
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.manifest import MILLION
@@ -30,6 +36,8 @@ THROTTLED_ROUND_COUNT = 8
 MIN_FAST_SHARE = 0.8
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
 AUDITORS_PER_UPDATE_MS = 4
+
+_Weights = tuple[AuditorWeight, ...]
 
 
 def _count_hosts(state: LedgerState) -> int:
@@ -65,20 +73,24 @@ class AuditorTracker:
         return select_repeat_ppm(state, self._host_count or len(state.active_hosts))
 
     def observe_command(self, command: Command) -> None:
-        self._has_progressed |= not isinstance(command, UpdateAuditors | Tick)
+        self._has_progressed |= not isinstance(command, UpdateAuditors | SetRepeatWeights | Tick)
         self._estimator.observe_command(command)
         self._timeouts.observe_command(command)
 
-    def plan_update(self, time_ms: int, is_reconnecting: bool) -> UpdateAuditors | None:
+    def plan_updates(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
         state, pool = self._state, self._state.audits.pool
-        weights = self._plan_weights(time_ms)
+        weights, repeat_weights = self._plan_weights(time_ms)
+        if repeat_weights:
+            yield SetRepeatWeights(repeat_weights)
         if time_ms < self._next_update_ms and not weights:
-            return None
+            return
         self._next_update_ms = time_ms + len(pool.online) // AUDITORS_PER_UPDATE_MS
-        online = self._list_arrivals()
+        late_indexes = find_late_hosts(state, self._estimator, time_ms)
+        online = [index for index in self._list_arrivals() if index not in late_indexes]
         # While the run waits, a key that keeps reconnecting must not make the ledger grow.
         logs_departures = self._has_progressed and not is_reconnecting
-        offline = sorted(pool.online.keys() - self._live_indexes) if logs_departures else []
+        departed = (pool.online.keys() - self._live_indexes) | (late_indexes & pool.online.keys())
+        offline = sorted(departed) if logs_departures else []
         self._has_progressed &= not offline
         timeouts = self._timeouts.plan_timeouts(time_ms) if not is_reconnecting else ()
         update = UpdateAuditors(tuple(online), tuple(offline), timeouts, weights)
@@ -88,7 +100,8 @@ class AuditorTracker:
             or compute_fleet_size(state, time_ms) != pool.fleet_size
             or compute_established_size(state, time_ms) != pool.established_size
         )
-        return update if is_due else None
+        if is_due:
+            yield update
 
     def _list_arrivals(self) -> list[ParticipantIndex]:
         state = self._state
@@ -124,27 +137,31 @@ class AuditorTracker:
         duties[is_throttled] = np.maximum(duties[is_throttled], min_duties)
         return auditors, devices
 
-    def _plan_weights(self, time_ms: int) -> tuple[AuditorWeight, ...]:
-        """Weigh once per round, when its due slots are in, or else during the next round."""
+    def _plan_weights(self, time_ms: int) -> tuple[_Weights, _Weights]:
+        """Return the changed weights, and the changed weights of repeats.
+
+        Weigh once per round, when its due slots are in, or else during the next round.
+        """
         state, pool, number = self._state, self._state.audits.pool, self._state.last_opened_round
         table, newest = state.table, state.rounds.get(number)
         if newest and time_ms < newest.opened_ms + DUE_SHARE * state.policy.round_ms:
             number = RoundNumber(number - 1)
         if number <= self._weighted_round or not state.rounds:
-            return ()
+            return (), ()
         self._weighted_round = number
         auditors, devices = self._estimate_devices(number, time_ms)
         if not len(auditors):
-            return ()
+            return (), ()
         policy, queued = state.audits.policy, list_queued_audits(table)
-        lengths = queued.count_by_auditor(queued.is_awaited & (queued.round_numbers < number))[
-            auditors
-        ]
+        is_old = queued.is_awaited & (queued.round_numbers < number)
+        lengths = queued.count_by_auditor(is_old)[auditors]
         self._host_count = _count_hosts(state) or self._host_count
         audit_count = max(1, self._host_count * policy.sample_ppm / MILLION)
         max_share = max(MAX_SHARE_PERCENT / 100 / compute_cap_size(pool), 1.1 / len(pool.ready))
         fast_capacities = devices.compute_capacities(lengths)[devices.is_fast]
-        audit_count *= 1 + max(policy.repeat_ppm, self.select_repeat_ppm()) / MILLION
+        raised_ppm = self.select_repeat_ppm()
+        repeat_rate = max(policy.repeat_ppm, raised_ppm) / MILLION
+        audit_count *= 1 + repeat_rate
         drawn_count = int(table.participants["drawn_count"].sum())
         audit_count = min(2 * audit_count, max(audit_count, drawn_count))
         max_count = audit_count * max_share
@@ -153,9 +170,29 @@ class AuditorTracker:
         fast_counts = np.minimum(max_count, fast_capacities)
         self._timeouts.lacks_capacity = bool(fast_counts.sum() < MIN_FAST_SHARE * audit_count)
         capacities = compute_idle_capacities(devices, lengths, audit_count, max_count)
-        order = table.participants["participant_index"][auditors].argsort()
-        weights = np.rint(WEIGHT_PER_AUDIT * capacities[order]).astype(np.int64).tolist()
         logged_weights = pool.weights | pool.next_weights
+        if not (pool.repeat_weights or (raised_ppm and state.rules.has_repeat_weights)):
+            return self._list_changes(auditors, capacities, logged_weights), ()
+        masks = is_old & ~queued.has_pass, queued.is_awaited & queued.has_pass
+        first_lengths, repeat_lengths = (queued.count_by_auditor(i)[auditors] for i in masks)
+        first_count = audit_count / (1 + repeat_rate)
+        counts = first_count, max(1, audit_count - first_count)
+        first, repeats = divide_audits(
+            devices, (first_lengths, repeat_lengths), counts, max_count / audit_count
+        )
+        # The sum of the weights remains the fleet's idle capacity, which status reports.
+        first *= capacities.sum() / first.sum()
+        return (
+            self._list_changes(auditors, first, logged_weights),
+            self._list_changes(auditors, repeats, pool.repeat_weights),
+        )
+
+    def _list_changes(
+        self, auditors: Integers, counts: Floats, logged_weights: Mapping[ParticipantIndex, int]
+    ) -> _Weights:
+        table = self._state.table
+        order = table.participants["participant_index"][auditors].argsort()
+        weights = np.rint(WEIGHT_PER_AUDIT * counts[order]).astype(np.int64).tolist()
         return tuple(
             AuditorWeight(index, weight)
             for index, weight in zip(table.list_indexes(auditors[order]), weights, strict=True)

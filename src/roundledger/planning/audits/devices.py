@@ -28,6 +28,10 @@ class DeviceEstimator:
         self._elapsed_time = elapsed_time or ElapsedTime()
         self._latencies_ms = SampleWindows(LATENCY_COUNT)
         self._pass_times_ms = SampleWindows(LATENCY_COUNT)
+        # Those of `_latencies_ms` that are of a key's own slots.
+        self._slot_latencies_ms = SampleWindows(LATENCY_COUNT)
+        # The newest round's number, and the result of `estimate_slot_times_ms` for it.
+        self._slot_times_ms = 0, np.zeros(0)
         # The newest round's number, and the work factor of each participant row's slot in it.
         self._slot_factors = 0, np.zeros(0)
 
@@ -44,7 +48,8 @@ class DeviceEstimator:
                     starts_ms = np.full(len(timed), round_.opened_ms)
                     latencies_ms = self._elapsed_time.measure_since(starts_ms, state.time_ms)
                     latencies_ms //= factors
-                    self._latencies_ms.add_samples(timed["host"].astype(np.int64), latencies_ms)
+                    for windows in self._latencies_ms, self._slot_latencies_ms:
+                        windows.add_samples(timed["host"].astype(np.int64), latencies_ms)
             case RecordPasses(passes):
                 auditors = table.find_participants(map(attrgetter("body.auditor_index"), passes))
                 is_timed = auditors != MISSING
@@ -79,6 +84,21 @@ class DeviceEstimator:
             mean_factor,
             max_factor,
         )
+
+    def estimate_slot_times_ms(self) -> Floats:
+        """Return, by participant row, the median time from an opening to its slot's acceptance.
+
+        It is infinite for a key that has no sample, or hosted neither of the last two rounds.
+        """
+        state, items = self._state, self._state.table.contributions
+        number, count = state.last_opened_round, len(state.table.participants)
+        if (number, count) != (self._slot_times_ms[0], len(self._slot_times_ms[1])):
+            hosts = np.unique(items["host"][items["round_number"] >= number - 2]).astype(np.int64)
+            hosts = hosts[self._slot_latencies_ms.count_samples(hosts) > 0]
+            times_ms = np.full(count, np.inf)
+            times_ms[hosts] = self._slot_latencies_ms.compute_medians(hosts)
+            self._slot_times_ms = number, times_ms * self._list_slot_factors()
+        return self._slot_times_ms[1]
 
     def compute_pass_rates(self, auditors: Integers, time_ms: int) -> Floats:
         """Return the recent passes per round length."""

@@ -36,7 +36,12 @@ from roundledger.planning.audits.answer_times import (
     select_filled_hosts,
 )
 from roundledger.planning.audits.devices import DeviceEstimator
-from roundledger.planning.audits.queues import QueuedAudits, list_queued_audits, select_unanswered
+from roundledger.planning.audits.queues import (
+    QueuedAudits,
+    count_excess_rounds,
+    list_queued_audits,
+    select_unanswered,
+)
 from roundledger.planning.audits.repeats import compute_optional_rate
 from roundledger.planning.audits.spares import SpareQueue, needs_spares
 from roundledger.planning.audits.weights import Devices
@@ -47,6 +52,8 @@ from roundledger.protocol.manifest import AuditPolicy
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
 MIN_GAIN = 0.12
+# A duplicate takes its time from the repeats, so the least gain rises with `count_excess_rounds`.
+MIN_GAIN_PER_EXCESS_ROUND = 0.15
 # A duplicate delays its auditor's next audits, so it must also gain this share of its own time.
 MIN_GAIN_FACTOR = 0.7
 PLANNING_INTERVAL = 0.025
@@ -237,9 +244,10 @@ class IdleWork:
         )
         duties, start_ms = self._devices.lower_duties, time_ms + TRANSFER_DELAY * round_ms
         finishes_ms = start_ms + duties[fast[0]] * items["work_factor"] * round_ms
+        least_gain = MIN_GAIN + MIN_GAIN_PER_EXCESS_ROUND * count_excess_rounds(state)
         gains_ms = answers_ms - np.maximum(finishes_ms, harmless_ms)
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
-        is_worthwhile = (gains_ms >= MIN_GAIN * round_ms) & np.isin(rows, queued.rows)
+        is_worthwhile = (gains_ms >= least_gain * round_ms) & np.isin(rows, queued.rows)
         is_worthwhile &= items["location"] == Location.SLOT.value
         order = np.lexsort((rows, -gains_ms))
         columns = rows, items["round_number"], answers_ms, harmless_ms, items["work_factor"]
@@ -257,7 +265,7 @@ class IdleWork:
             ):
                 continue
             duty = work_factor * duties.item(auditors[0])
-            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * duty)
+            min_gain = max(least_gain, MIN_GAIN_FACTOR * duty)
             if answer_ms - max(start_ms + duty * round_ms, limit_ms) < min_gain * round_ms:
                 continue
             if choice := self._take_auditor(row, KindCode.DUPLICATE, auditors):

@@ -4,8 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from roundledger.ledger.state import LedgerState
 from roundledger.ledger.table.layout import Integers, KindCode, Mask, Records, RowSet, Status
 from roundledger.ledger.table.storage import Table
+
+# Per host: the required audits that are pending in a fleet that has idle time.
+USUAL_PENDING_COUNT = 1.5
 
 
 class QueuedAudits(NamedTuple):
@@ -14,6 +18,8 @@ class QueuedAudits(NamedTuple):
     rows: Integers
     round_numbers: Integers
     is_required: Mask
+    # Whether the contribution has a counted pass.
+    has_pass: Mask
     assignments: Records
     participant_count: int
 
@@ -38,7 +44,17 @@ def list_queued_audits(table: Table) -> QueuedAudits:
     rows = pending[offsets]
     is_required = table.arrays.orders[RowSet.REQUIRED.value, rows] != 0
     round_numbers = table.contributions["round_number"][rows]
-    return QueuedAudits(rows, round_numbers, is_required, assignments, len(table.participants))
+    has_pass = table.contributions["pass_count"][rows] > 0
+    return QueuedAudits(
+        rows, round_numbers, is_required, has_pass, assignments, len(table.participants)
+    )
+
+
+def count_excess_rounds(state: LedgerState) -> float:
+    """Return the required audits per host that are pending beyond `USUAL_PENDING_COUNT`."""
+    host_count = max((len(round_.host_indexes) for round_ in state.rounds.values()), default=0)
+    pending_count = state.table.count_members(RowSet.REQUIRED)
+    return max(0, pending_count / max(1, host_count) - USUAL_PENDING_COUNT)
 
 
 def select_unanswered(table: Table, rows: Integers) -> Mask:

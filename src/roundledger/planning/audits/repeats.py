@@ -1,6 +1,6 @@
 """The share of passes that a second auditor repeats. See journal/every-pass-repeated.md.
 
-It does not depend on the fleet's idle time. A busy fleet delays rounds at the backlog bound.
+It does not depend on the fleet's idle time. A busy fleet delays rounds at the history bound.
 """
 
 from collections.abc import Iterable

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT
+from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT, awaits_last_audits
 from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import Floats, Integers, ReasonCode, RowSet
@@ -27,6 +27,8 @@ CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 # In a passing congestion, this last share of an old round's audits still times out. In a fleet
 # that lacks capacity it is the second share, and only once the round is near the backlog bound.
 STRAGGLER_SHARE, LAST_STRAGGLER_SHARE = 0.1, 0.05
+# Among repeats with their own weights, this last percentage of a round times out in any congestion.
+LAST_REPEAT_PERCENT = 4
 
 
 class TimeoutPlanner:
@@ -73,18 +75,26 @@ class TimeoutPlanner:
         is_lapse |= self._compute_silence_ends_ms(auditors, assigned_ms) <= time_ms
         is_urgent = table.contributions["audit_reason"][rows] <= ReasonCode.SCREEN.value
         is_urgent &= select_unanswered(table, rows)
-        is_urgent |= queued.round_numbers[due] + DEFERRED_ROUND_COUNT < state.last_opened_round
+        # Such a repeat waits for every first audit, so its age says nothing about its auditor.
+        is_deferred = queued.has_pass[due] & bool(state.audits.pool.repeat_weights)
+        is_old = queued.round_numbers[due] + DEFERRED_ROUND_COUNT < state.last_opened_round
+        is_urgent |= is_old & ~is_deferred
         urgent_indexes = table.list_indexes(auditors[is_urgent])
         self.overdue_rounds |= dict.fromkeys(urgent_indexes, state.last_opened_round)
 
         rounds, offsets = state.rounds.values(), queued.round_numbers[due] - state.final_round - 1
-        has_weight = np.array([state.audits.pool.weights.get(index, 0) > 0 for index in indexes])
+        pool = state.audits.pool
+        has_weight = np.array(
+            [bool(pool.weights.get(i) or pool.repeat_weights.get(i)) for i in indexes]
+        )
         allowances = np.where(has_weight, MAX_WEIGHTED_ALLOWANCE_ROUNDS, MAX_ALLOWANCE_ROUNDS)
         allowances *= np.array([not self._is_window_ending(i, time_ms) for i in rounds])[offsets]
         is_late = assigned_ms + timeout_ms + allowances * state.policy.round_ms <= time_ms
         if is_congested:
             is_late &= np.array([self._has_stragglers(round_) for round_ in rounds])[offsets]
             is_late &= table.arrays.orders[RowSet.BACKLOG.value, rows] != 0
+            is_last = np.array([awaits_last_audits(state, i, LAST_REPEAT_PERCENT) for i in rounds])
+            is_late |= is_deferred & is_last[offsets]
         is_selected = is_lapse | is_late
         columns = table.list_ids(rows[is_selected]), table.list_indexes(auditors[is_selected])
         return tuple(map(AuditTimeout, *columns, is_lapse[is_selected].tolist()))

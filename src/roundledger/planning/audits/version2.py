@@ -117,8 +117,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         self._lacks_standing_passes = blocker is not None and blocker.code == "passes"
         if draws := self._plan_draws(time_ms):
             yield draws
-        if update := self._tracker.plan_update(time_ms, is_reconnecting):
-            yield update
+        yield from self._tracker.plan_updates(time_ms, is_reconnecting)
         if (repeat_ppm := self._tracker.select_repeat_ppm()) != pool.repeat_ppm:
             yield SetRepeatRate(RepeatRate(repeat_ppm=repeat_ppm))
         for index in iterate_due_probations(state, time_ms):

@@ -82,3 +82,33 @@ def compute_idle_capacities(
         return devices.compute_capacities(queue_lengths, period)
     max_duty = devices.duties[order[total_counts.searchsorted(audit_count)]]
     return np.where(devices.is_fast | (devices.duties <= max_duty), capacities, 0)
+
+
+def _fill_devices(duties: Floats, loads: Floats, audit_count: float, max_share: float) -> Floats:
+    """Divide `audit_count` audits so that the devices that get some all end at the same time.
+
+    `loads` is the other work of each, in audits.
+    """
+    max_count = max_share * audit_count
+    low, high = 0.0, float((duties * (loads + max_count)).max())
+    for _ in range(2 * _BISECTION_STEP_COUNT):
+        middle = (low + high) / 2
+        has_capacity = np.clip(middle / duties - loads, 0, max_count).sum() >= audit_count
+        low, high = (low, middle) if has_capacity else (middle, high)
+    return np.clip(high / duties - loads, 0, max_count)
+
+
+def divide_audits(
+    devices: Devices,
+    queue_lengths: tuple[Integers, Integers],
+    audit_counts: tuple[float, float],
+    max_share: float,
+) -> tuple[Floats, Floats]:
+    """Give the first audits to the fastest devices, and the repeats to the time that remains.
+
+    Each pair has the first audits and then the repeats. The counts are per round.
+    """
+    loads = devices.slot_loads + queue_lengths[0] / BACKLOG_ROUND_COUNT
+    first = _fill_devices(devices.duties, loads, audit_counts[0], max_share)
+    loads = loads + first + queue_lengths[1] / BACKLOG_ROUND_COUNT
+    return first, _fill_devices(devices.duties, loads, audit_counts[1], max_share)

@@ -40,6 +40,7 @@ DISCARDABLE_COMMANDS = (
     draws.UpdateAuditors,
     draws.DrawAudits,
     draws.SetRepeatRate,
+    draws.SetRepeatWeights,
     draws.RequestRechecks,
     final_audits.RequestFinalAudits,
     probation.StartProbation,

@@ -6,7 +6,13 @@ from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.draws import DrawAudits, RequestRechecks, SetRepeatRate, UpdateAuditors
+from roundledger.protocol.draws import (
+    DrawAudits,
+    RequestRechecks,
+    SetRepeatRate,
+    SetRepeatWeights,
+    UpdateAuditors,
+)
 from roundledger.protocol.final_audits import RequestFinalAudits
 from roundledger.protocol.identifiers import (
     LogIndex,
@@ -41,6 +47,7 @@ AuditCommand = (
     | StartProbation
     | RequestTrial
     | SetRepeatRate
+    | SetRepeatWeights
 )
 
 
@@ -93,6 +100,15 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
             if not state.rules.raises_repeat_rate:
                 raise RejectedCommandError("the repeat rate can be raised only under revision 2")
             state.audits.pool.repeat_ppm = rate.repeat_ppm
+        case SetRepeatWeights(weights):
+            if not state.rules.has_repeat_weights:
+                raise RejectedCommandError(
+                    "repeats can have their own weights only under revision 3"
+                )
+            for item in weights:
+                if item.auditor_index in state.active_auditors:
+                    state.audits.pool.repeat_weights[item.auditor_index] = item.weight
+            invalidate_draws(state)
         case entries.RenewBeacon() if draws_at_acceptance:
             renewals.renew_beacon(state, command)
         case DrawAudits() if draws_at_acceptance:

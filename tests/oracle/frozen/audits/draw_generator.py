@@ -227,7 +227,13 @@ class DrawGenerator:
     def _draw_weighted(
         self, contribution: Contribution, drawn: list[ParticipantIndex]
     ) -> ParticipantIndex | None:
-        state, shares = self._state, self.get_shares()
+        state, shares, pool = self._state, self.get_shares(), self._state.audits.pool
+        self._table = table = self._table or ShareTable(shares)
+        audit = state.audits.find_audit(contribution.contribution_id)
+        is_replacement = audit and audit.replacement_count
+        if pool.repeat_weights and contribution.audits.auditor_indexes and not is_replacement:
+            shares = compute_shares(pool.ready, pool.repeat_weights, compute_cap_size(pool))
+            table = ShareTable(shares)
 
         def is_available(index: ParticipantIndex) -> bool:
             return index not in drawn and is_candidate(state, contribution, index)
@@ -236,9 +242,8 @@ class DrawGenerator:
             keys = contribution.audits.attempt, len(drawn), trial
             return self.compute_number("auditor", contribution, *keys)
 
-        self._table = self._table or ShareTable(shares)
         for trial in range(MAX_TRIAL_COUNT):
-            if is_available(index := self._table.find_auditor(compute_point(trial))):
+            if is_available(index := table.find_auditor(compute_point(trial))):
                 return index
         if not (candidates := list(filter(is_available, state.audits.pool.ready))):
             return None

@@ -165,6 +165,8 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
         pool.fleet_size,
         terms,
     )
+    if pool.repeat_weights:
+        values += (pool.repeat_weights,)
     # `undrawn` does not tell these from a sealed round's other hosts.
     if state.rules.hashes_undrawn_hosts:
         values += ([round_.audits.undrawn_hosts for round_ in state.rounds.values()],)

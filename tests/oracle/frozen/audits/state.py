@@ -210,6 +210,7 @@ class AuditorPool(Struct):
     next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # Of the latest `SetRepeatRate`.
     repeat_ppm: int = 0
+    repeat_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # For the newest allocation: each key's share by weight, uncapped positions and draws.
     target_shares: dict[ParticipantIndex, int] = field(default_factory=dict)
     balances: dict[ParticipantIndex, int] = field(default_factory=dict)
