@@ -130,6 +130,33 @@ async def check_evidence_of_a_presumption(page, url, test_run):
     await page.unroute_all(behavior="ignoreErrors")
 
 
+async def check_presumption_after_a_conviction(page, url, test_run):
+    """A slow referee presumes the struck work false, which recomputes the rounds after round 2."""
+    log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
+    later_index = test_run.observer.state.log_index + 1
+
+    def add_rollback(reply):
+        rollback = reply["rollbacks"][0] | {"first_round": 2}
+        rollback["abandoned"] = rollback["abandoned"][:1] * 3
+        later = {"epoch": rollback["epoch"] + 1, "log_index": later_index, "first_round": 3}
+        reply.update(rollbacks=[rollback, rollback | later | {"abandoned": []}], taints=[later])
+
+    def presume_struck_work(reply):
+        reply["struck"][0]["finding"] = "presumed_false"
+
+    evidence = {"header": None, "presumed_count": 3, "false_operations": []}
+    await edit_replies(page, "**/v1/incidents*", add_rollback)
+    await edit_replies(page, "**/v1/rounds/2/slots*", presume_struck_work)
+    await page.route(
+        f"**/v1/evidence/{later_index}*", lambda route: route.fulfill(json={"evidence": evidence})
+    )
+    await page.goto(f"{url}/#/disputes/{log_index}")
+    await expect(get_section(page, "Verdict")).to_contain_text("rounds 3 to 4 recomputed")
+    await page.goto(f"{url}/#/rounds/2")
+    await expect(get_section(page, "Struck contributions")).to_contain_text("presumed fake")
+    await page.unroute_all(behavior="ignoreErrors")
+
+
 async def check_unaudited_work_of_convicted_keys(page, url, test_run):
     await page.goto(f"{url}/#/")
     section = get_section(page, "Latest checkpoint")
@@ -282,6 +309,7 @@ async def browse_run(path, check_pages):
     [
         check_evidence_against_a_convicted_key,
         check_evidence_of_a_presumption,
+        check_presumption_after_a_conviction,
         check_unaudited_work_of_convicted_keys,
         check_time_of_a_restored_view,
         check_verdicts_of_related_runs,

@@ -16,6 +16,7 @@ from roundledger.owner.setup.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.protocol.history import Finding
 from tests.client.scenarios import SMALL_DECODER
 from tests.integration.test_dashboard import get_rows, get_section
 from tests.support.commands import run_json
@@ -23,6 +24,8 @@ from tests.support.convictions import get_convictions
 from tests.support.runs import TEST_TEXT
 
 CHEATER, DEPARTING_HOST, AUDITOR, FALSE_ACCUSER = 0, 3, 4, 5
+# A referee that needs much of a round for one execution presumes what a fraud proof makes likely.
+FINDINGS = {Finding.FALSE: "proved fake", Finding.PRESUMED_FALSE: "presumed fake"}
 SETTINGS = RunSettings(
     training=TrainingSettings(program_settings=SMALL_DECODER),
     rounds=RoundSettings(round_seconds=1, window_seconds=1, start_host_count=4),
@@ -57,15 +60,19 @@ async def create_incidents(local_run):
     await local_run.fleet.stop_participants([DEPARTING_HOST])
 
 
-async def check_incidents(page, url, state):
+async def check_incidents(page, url, observer):
+    state = observer.state
     await page.goto(f"{url}/#/disputes/{get_convictions(state)[FALSE_ACCUSER].log_index}")
     await expect(get_section(page, "Verdict")).to_contain_text(re.compile("was right|won the"))
     await page.goto(f"{url}/#/disputes/{get_convictions(state)[CHEATER].log_index}")
     await expect(get_section(page, "Verdict")).to_contain_text(
         re.compile(r"proved fake.*summed again.* rounds \d+ to \d+ recomputed")
     )
-    await page.goto(f"{url}/#/rounds/{get_convictions(state)[CHEATER].slot.round_number}")
-    await expect(get_rows(page, "Struck contributions")).to_contain_text("proved fake")
+    round_number = get_convictions(state)[CHEATER].slot.round_number
+    await observer.wait_for_state(lambda state: state.final_round >= round_number)
+    [struck] = observer.final_rounds[round_number - 1].struck
+    await page.goto(f"{url}/#/rounds/{round_number}")
+    await expect(get_rows(page, "Struck contributions")).to_contain_text(FINDINGS[struck.finding])
     await expect(get_section(page, "Rollbacks")).to_contain_text("summed again")
     await page.goto(f"{url}/#/rounds/0")
     await expect(page.get_by_role("alert")).to_have_text("there is no round 0; the first is 1")
@@ -157,7 +164,7 @@ async def browse_run(owner, directory):
         page.on("pageerror", lambda error: errors.append(error))
         url = local_run.cluster.node_urls["replica-0"]
         await create_incidents(local_run)
-        await check_incidents(page, url, local_run.observer.state)
+        await check_incidents(page, url, local_run.observer)
         await check_fetch_command(page, url, directory / "checkpoint")
         await check_table_stays_in_place(page, url, local_run)
         await check_participants(page, url, local_run)

@@ -237,7 +237,10 @@ function createVerdictSection(evidence, rollbackText) {
   );
 }
 
-/** The referee's check of a struck update can start another rollback, which convicts nobody. */
+/**
+ * The referee's check of a struck update can start another rollback, which convicts nobody. So can
+ * a presumption, which names no key: it counts if it starts in a round that the verdict abandoned.
+ */
 async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
   const listOffenders = (index) =>
     convictions.filter((item) => item.log_index === index).map((item) => item.participant_index);
@@ -246,9 +249,16 @@ async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
     .filter((index) => index > logIndex && listOffenders(index).length === 0)
     .slice(0, MAX_LATER_ROLLBACKS);
   const replies = await Promise.all(indexes.map((index) => read(`evidence/${index}`)));
-  return indexes.filter((_, offset) =>
-    listOffenders(logIndex).includes(replies[offset].evidence.header?.executor_index),
-  );
+  const findRollback = (index) => rollbacks.find((item) => item.log_index === index);
+  const own = findRollback(logIndex);
+  const isAbandoned = (number) =>
+    own && own.first_round <= number && number <= own.first_round + own.abandoned.length;
+  return indexes.filter((index, offset) => {
+    const { header, presumed_count: presumedCount } = replies[offset].evidence;
+    return presumedCount
+      ? listOffenders(logIndex).length > 0 && isAbandoned(findRollback(index).first_round)
+      : listOffenders(logIndex).includes(header?.executor_index);
+  });
 }
 
 /** Evidence against a key that is convicted already adds no conviction, so show the earlier one. */

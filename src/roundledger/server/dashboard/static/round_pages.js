@@ -87,6 +87,7 @@ function createStruckSection(struck) {
   const findings = {
     false: ["proved fake", "failed"],
     correct: ["correct", "active"],
+    presumed_false: ["presumed fake", "failed"],
     varying: ["result varies", "delayed"],
     null: ["awaits the referee", "auditing"],
   };
