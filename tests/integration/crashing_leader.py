@@ -3,14 +3,18 @@
 import os
 import sys
 import threading
+import time
 from enum import StrEnum
 from pathlib import Path
 from unittest.mock import patch
 
+from roundledger.harness.cluster import RESTART_INTERVAL_SECONDS
+from roundledger.planning.warmup import load_ledger_kernels
 from roundledger.protocol import entries
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.server import process
+from roundledger.server.replica import node  # noqa: F401
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.roles import build_node
@@ -73,6 +77,15 @@ def build_crashing_replica(*arguments):
     return replica
 
 
+def fork_replicas():
+    """Return in a new child after each exit. Imports would dominate 200 restarts."""
+    load_ledger_kernels()
+    while child_pid := os.fork():
+        os.waitpid(child_pid, 0)
+        time.sleep(RESTART_INTERVAL_SECONDS)
+
+
 if __name__ == "__main__":
+    fork_replicas()
     with patch.object(process, "build_node", build_crashing_replica):
         process.main()

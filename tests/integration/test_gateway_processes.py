@@ -80,6 +80,9 @@ async def check_gateways(test_run):
     assert count_clients(aggregator_gateway, aggregator_port)
     aggregator_gateway.kill()
     gateways[0].kill()
+    # A gateway that is still ending would take the next connection with it.
+    killed_pids = aggregator_gateway.pid, gateways[0].pid
+    await wait_for_condition(lambda: not any(map(psutil.pid_exists, killed_pids)))
     await wait_for_metrics(aggregator_port, gateway_processes=1, gateway_restarts_total=1)
     await wait_for_metrics(port, gateway_processes=2, gateway_restarts_total=1)
     await wait_for_rounds(test_run)
