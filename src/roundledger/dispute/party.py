@@ -18,7 +18,7 @@ from roundledger.protocol.api.disputes import (
     WitnessQuestion,
 )
 from roundledger.protocol.audits import SlotResult
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import RoundledgerError
@@ -45,7 +45,7 @@ class WithdrawalError(RoundledgerError):
 
 @dataclass
 class Party:
-    """Recomputes `slot` to answer questions, so it needs nothing from the first execution.
+    """Recomputes `slot` to answer questions, or with `step_digests` only up to the disputed step.
 
     One of its computations may be in progress at a time.
     """
@@ -60,6 +60,8 @@ class Party:
     # What the party signed in its header or challenge. None: a restart lost the challenge.
     signed_result: SlotResult | None = None
     store_value: StoreValue = keep_value
+    # Of the execution that gave `signed_result`. They are ignored unless they open its commitment.
+    step_digests: tuple[Digest, ...] | None = None
     _execution: Execution | None = field(default=None, init=False)
     _step_trace: StepTrace | None = field(default=None, init=False)
 
@@ -69,11 +71,21 @@ class Party:
     def answer_question(self, question: Question) -> Answer:
         return run_to_completion(self.compute_answer(question))
 
+    def find_ready_answer(self, question: Question) -> Answer | None:
+        """Return the answer if it needs no computation, and so need not wait for the device."""
+        match question:
+            case CommitmentQuestion() if step_ends := self._find_step_ends():
+                return CommitmentAnswer(step_ends[:-1])
+            case ClaimsQuestion(step_index, operation_counts):
+                if self._step_trace and self._step_trace.step_index == step_index:
+                    return ClaimsAnswer(self._sign_claim(self._step_trace, operation_counts))
+        return None
+
     def compute_answer(self, question: Question) -> Computation[Answer]:
         """Raise `VerificationError` if `question` names a state that the program does not have."""
         match question:
             case CommitmentQuestion():
-                return CommitmentAnswer((yield from self.recompute_slot()).step_digests)
+                return CommitmentAnswer((yield from self.compute_step_ends())[:-1])
             case ClaimsQuestion(step_index, operation_counts):
                 trace = yield from self._trace_step(step_index)
                 return ClaimsAnswer(self._sign_claim(trace, operation_counts))
@@ -101,17 +113,36 @@ class Party:
             raise WithdrawalError(f"the program declared {self._execution.declared_error}")
         return self._execution
 
+    def compute_step_ends(self) -> Computation[tuple[Digest, ...]]:
+        """Return the signed state after each step, the last of which is the update's digest."""
+        if step_ends := self._find_step_ends():
+            return step_ends
+        execution = yield from self.recompute_slot()
+        return *execution.step_digests, execution.update_digest
+
+    def _find_step_ends(self) -> tuple[Digest, ...] | None:
+        digests, result = self.step_digests, self.signed_result
+        if (
+            digests is not None
+            and result is not None
+            and len(digests) == self.program.step_count - 1
+            and compute_trace_commitment(self.run_id, self.slot, digests) == result.trace_commitment
+        ):
+            return *digests, result.update_digest
+        return None
+
     def _trace_step(self, step_index: int) -> Computation[StepTrace]:
         if self._step_trace is None or self._step_trace.step_index != step_index:
             self._step_trace = None  # Frees its values before the next trace allocates its own.
             trace = StepTrace(
                 self.program, self.slot, self.weights, self.dataset, step_index, self.store_value
             )
-            execution = yield from self.recompute_slot()
+            step_ends = yield from self.compute_step_ends()
             yield from trace.run_steps()
             digest = trace.compute_state_digest(self.program.count_operations(step_index))
-            if digest != (*execution.step_digests, execution.update_digest)[step_index]:
-                raise WithdrawalError(_describe_variation(f"its state after step {step_index}"))
+            if digest != step_ends[step_index]:
+                subject = f"the result that it signed (its state after step {step_index})"
+                raise WithdrawalError(_describe_variation(subject))
             self._step_trace = trace
         return self._step_trace
 

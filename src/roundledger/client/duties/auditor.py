@@ -115,6 +115,7 @@ async def _submit_challenge(
         Challenge(context.participant_index, signed_header, result), training_digest
     )
     context.challenge_results[header] = result
+    context.record_signed_trace(header, execution)
     await context.session.call_replica(SUBMIT_CHALLENGE, ChallengeRequest(challenge))
     context.emit_event(ChallengeOpened(header))
 

@@ -37,7 +37,7 @@ from roundledger.storage.installed_programs import import_release
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.training.exclusions import ChunkMap
-from roundledger.training.execution import CorruptInputError, ExecutionFailedError
+from roundledger.training.execution import CorruptInputError, Execution, ExecutionFailedError
 from roundledger.training.jit import view_read_only
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
@@ -48,6 +48,8 @@ T = TypeVar("T")
 
 # An execution that raised will probably raise again, and each attempt occupies the device.
 FAILURE_BACKOFF_ROUND_FRACTION = 1 / 4
+# Twice the default `history_bound`. A dispute about an older header recomputes its slot.
+MAX_SIGNED_TRACES = 32
 MAX_DATASET_BYTES = 128 * 1024**2
 
 
@@ -182,6 +184,8 @@ class ParticipantContext:
     emit_event: Callable[[ParticipantEvent], None]
     # The results in this participant's challenges, until their disputes start.
     challenge_results: dict[Header, SlotResult] = field(default_factory=dict)
+    # By own or challenged header, oldest first: the step digests of what this participant signed.
+    signed_traces: dict[Header, tuple[Digest, ...]] = field(default_factory=dict)
 
     @property
     def run(self) -> Run:
@@ -191,6 +195,13 @@ class ParticipantContext:
         self, statement: StatementT, exclusions_digest: Digest | None = None
     ) -> Signed[StatementT]:
         return self.signing_key.sign(self.run.run_id, statement, exclusions_digest)
+
+    def record_signed_trace(self, header: Header, execution: Execution) -> None:
+        """Let a game about `header` start without another execution of its slot."""
+        if not execution.declared_error:
+            self.signed_traces[header] = execution.step_digests
+        if len(self.signed_traces) > MAX_SIGNED_TRACES:
+            del self.signed_traces[next(iter(self.signed_traces))]
 
     async def retry_computation(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Repeat `attempt`, which loads inputs and computes, until it succeeds or is cancelled.

@@ -202,6 +202,7 @@ class Host:
             return SlotOutcome.INVALID
         is_named = job.exclusions_digest != hash_exclusions(())
         signed_header = context.sign_statement(header, job.exclusions_digest if is_named else None)
+        context.record_signed_trace(header, execution)
         context.emit_event(HeaderSigned(header))
         start_ms = get_monotonic_ms()
         upload = Upload(

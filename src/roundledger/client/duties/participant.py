@@ -6,6 +6,7 @@ bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from enum import StrEnum
 from random import Random
 
@@ -41,7 +42,7 @@ from roundledger.client.execution.mismatch_reports import is_mismatch_shared
 from roundledger.client.execution.reference import ReferenceMismatchError, verify_against_references
 from roundledger.client.execution.runner import ProgramRunner, SlotRunner
 from roundledger.client.successors.restores import LedgerRestoredError, RestoreWatcher
-from roundledger.concurrency import TaskScope, wait_for_event
+from roundledger.concurrency import TaskScope
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
 from roundledger.protocol.contributions import Header, Slot
@@ -313,7 +314,9 @@ class Participant:
     async def _await_recomputations(self) -> None:
         """The referee is usually faster than the check that tells the user of a hardware fault."""
         for responder, _ in self._dispute_tasks.values():
-            await wait_for_event(responder.recomputed_event, self._context.resources.round_ms)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._context.resources.round_ms / 1000):
+                    await responder.verify_signed_result()
 
     async def _check_references(self) -> bool:
         """Return False if this machine and a referee both fail to reproduce audited work."""

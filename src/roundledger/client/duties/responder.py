@@ -15,6 +15,8 @@ from roundledger.dispute.party import Party, WithdrawalError
 from roundledger.protocol.api.disputes import (
     GET_QUESTION,
     SUBMIT_MOVE,
+    Answer,
+    CommitmentQuestion,
     MoveRequest,
     PartyCredential,
     Question,
@@ -50,22 +52,33 @@ class DisputeResponder:
             self._signed_result = get_claimed_result(header)
         self._party: Party | None = None
         self._party_lock = asyncio.Lock()
-        # Set once the participant knows whether it can reproduce what it signed.
-        self.recomputed_event = asyncio.Event()
+        self._has_left = False
 
     async def run(self) -> None:
         """Poll every referee until cancelled. The caller cancels when the dispute has closed."""
         context = self._context
         try:
-            await context.retry_computation(partial(self._compute, Party.recompute_slot))
-            self.recomputed_event.set()
+            # The first question needs the step digests, and its timeout need not cover them.
+            await context.retry_computation(partial(self._answer_question, CommitmentQuestion()))
             async with context.resources.spare_memory.reserve_dispute():  # For the trace.
                 await run_concurrently(map(self._poll_referee, context.resources.referee_names))
         except WithdrawalError as error:
-            context.emit_event(DisputeLeft(self._header, str(error)))
-            self.recomputed_event.set()
+            self._leave_dispute(error)
         finally:
             self._party = None  # It holds the trace and the weights.
+
+    async def verify_signed_result(self) -> None:
+        """Tell the user if this machine does not reproduce its whole signed result."""
+        if not self._has_left:
+            try:
+                await self._context.retry_computation(partial(self._compute, Party.recompute_slot))
+            except WithdrawalError as error:
+                self._leave_dispute(error)
+
+    def _leave_dispute(self, error: WithdrawalError) -> None:
+        if not self._has_left:
+            self._has_left = True
+            self._context.emit_event(DisputeLeft(self._header, str(error)))
 
     async def _compute(self, start_computation: Callable[[Party], Computation[T]]) -> T:
         context, job = self._context, ComputeJob(Purpose.DISPUTE, self._header.slot)
@@ -100,10 +113,17 @@ class DisputeResponder:
             dataset,
             self._signed_result,
             context.resources.store_value,
+            context.signed_traces.get(self._header),
         )
 
+    async def _answer_question(self, question: Question) -> Answer:
+        async with self._party_lock:
+            self._party = self._party or await self._create_party()
+            answer = self._party.find_ready_answer(question)
+        return answer or await self._compute(lambda party: party.compute_answer(question))
+
     async def _build_move(self, question: Question) -> MoveRequest:
-        answer = await self._compute(lambda party: party.compute_answer(question))
+        answer = await self._answer_question(question)
         credential = PartyCredential(self._context.participant_index, self._header_digest)
         return MoveRequest(self._context.sign_statement(credential), question, answer)
 
