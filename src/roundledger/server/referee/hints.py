@@ -6,11 +6,14 @@ execution, so a referee that loses its hints loses only that head start.
 
 from collections.abc import Callable
 
+from roundledger.ledger.audits.hooks import list_liable_auditors
+from roundledger.ledger.audits.pardons import is_pardoned
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import list_header_records
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import Hint, HintRequest
-from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.signatures import verify_signature
@@ -53,7 +56,8 @@ class Hints:
             findings = {item.finding for item in list_header_records(state, case.header.body)}
             if Finding.CORRECT in findings:
                 self._suspended_indexes.add(index)
-            if findings != {None} or index not in state.active_auditors:
+            is_open = findings == {None} and _has_punishable_signer(state, case.header.body)
+            if not is_open or index not in state.active_auditors:
                 del self._cases[index]
         return list(dict.fromkeys(self._cases.values()))
 
@@ -72,3 +76,13 @@ class Hints:
         header = audit.signed_header
         is_named = hash_header(state.run_id, header.body) == hint.header_digest
         return Case(header, state.get_stripe_weights(header.body)) if is_named else None
+
+
+def _has_punishable_signer(state: LedgerState, header: Header) -> bool:
+    """Without one, `header` is struck and has its own case, or the ledger rejects its verdict."""
+    records = list_header_records(state, header)
+    passer_indexes = (index for item in records for index in list_liable_auditors(state, item))
+    return any(
+        not (index in state.convictions or is_pardoned(state, index, header))
+        for index in (header.executor_index, *passer_indexes)
+    )
