@@ -178,10 +178,10 @@ def test_key_that_is_still_faulty_after_its_probation_causes_no_second_rollback(
     assert incident.counts[RequestTrial] == 1
 
 
-def create_script(host_count):
+def create_script(host_count, auditors=()):
     script = LedgerScript(
         host_count,
-        (),
+        auditors,
         audit={"sample_ppm": MILLION},
         defaults=PolicyV2(round_ms=1_000),
         window_ms=4_000,

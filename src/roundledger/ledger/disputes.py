@@ -69,7 +69,7 @@ def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Ch
     )
 
 
-def _list_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
+def list_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
     """Return the challenges of `header` whose results nobody has checked in full."""
     open_challenges = (dispute.challenge.body for dispute in state.list_disputes(header))
     return (*_list_unconfirmed_challenges(state, header), *open_challenges)
@@ -220,7 +220,7 @@ def _iterate_offences(
         final_auditors = command.final_slot.auditor_indexes if command.final_slot else ()
         for auditor_index in (*_list_passing_auditors(state, header), *final_auditors):
             yield auditor_index, Offence.FALSE_PASS, None
-    for challenge in _list_challenges(state, header):
+    for challenge in list_challenges(state, header):
         if verdict.reexecution not in (None, challenge.result):
             yield challenge.challenger_index, Offence.FALSE_CHALLENGE, None
 
@@ -241,7 +241,7 @@ def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[Fraud
     """Return whether `proofs` leave a question that no second auditor can answer."""
     return (
         all(proof.party_index != header.executor_index for proof in proofs)
-        or len({challenge.result for challenge in _list_challenges(state, header)}) > 1
+        or len({challenge.result for challenge in list_challenges(state, header)}) > 1
         or bool(_list_passing_auditors(state, header))
         # The round is final, or a rollback has dropped the record that a second audit needs.
         or not list_header_records(state, header)
@@ -337,7 +337,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
         _withdraw_credit(state, command)
-    unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
+    unconfirmed_challenges = () if verdict.reexecution else list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     contributions, is_false = list_header_records(state, header), _is_header_false(verdict)
     for contribution in contributions if verdict.reexecution else ():

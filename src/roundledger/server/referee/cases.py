@@ -1,6 +1,7 @@
 """The headers on which the ledger awaits a verdict, in the referee's order of priority."""
 
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Container, Iterable, Iterator
 from enum import Enum, auto
 from itertools import chain, islice
 from typing import NamedTuple
@@ -13,6 +14,7 @@ from roundledger.ledger.state import Dispute, LedgerState
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.server.referee.late_audits import iterate_skipped_audits, list_last_audits
 from roundledger.server.referee.struck_work import (
     list_presumed_headers,
@@ -50,13 +52,33 @@ class Share(NamedTuple):
 
     position: int = 0
     referee_count: int = 1
+    # The cases that each referee is assumed to run at once.
+    lane_count: int = 0
+    # Those that this referee has started, or whose owners have had the time to settle them.
+    taken_cases: Container[Case] = ()
+
+    def get_owner(self, case: Case) -> int:
+        return (case.slot.round_number + case.slot.host_index) % self.referee_count
 
     def order_cases(self, cases: Iterable[Case]) -> list[Case]:
-        def is_foreign(case: Case) -> bool:
-            number = case.slot.round_number + case.slot.host_index
-            return number % self.referee_count != self.position
+        return sorted(cases, key=lambda case: self.get_owner(case) != self.position)
 
-        return sorted(cases, key=is_foreign)
+    def select_own_cases(self, cases: Iterable[Case]) -> list[Case]:
+        return [case for case in cases if self.get_owner(case) == self.position]
+
+    def select_available_cases(self, cases: Iterable[Case]) -> list[Case]:
+        """Return all but those that their owners are probably running, the last foreign one first.
+
+        An owner and a referee that helps it thus reach the same case as late as possible.
+        """
+        own, queued, owner_counts = list[Case](), list[Case](), Counter[int]()
+        for case in dict.fromkeys(cases):
+            owner_counts[owner := self.get_owner(case)] += 1
+            if owner == self.position or case in self.taken_cases:
+                own.append(case)
+            elif owner_counts[owner] > self.lane_count:
+                queued.append(case)
+        return own + queued[::-1]
 
 
 WHOLE_SHARE = Share()
@@ -88,16 +110,20 @@ def list_cases(
     for dispute in state.disputes:
         case = Case(dispute.challenge.body.header, dispute.stripe_weights)
         disputed[_rank_dispute(state, dispute)].append(case)
-    passed = (item.header for item in influential if item.has_pass)
-    holding = [*map(build_case, (*passed, *list_last_audits(state))), *_list_expiring_cases(state)]
+    hinted, suspect_indexes = list(hinted), set(state.convictions)
+    # Each of these can restart the open round, which loses the time until its verdict.
+    tainting = [
+        *(build_case(item.header) for item in influential if not item.has_pass),
+        *_select_first_cases(state, disputed[_Urgency.UNDECIDED], suspect_indexes),
+        *_select_first_cases(state, hinted, suspect_indexes),
+    ]
+    checks = [item.header for item in struck if item.influenced_round or item.has_fraud_proof]
+    holding = [*map(build_case, (*checks, *list_last_audits(state))), *_list_expiring_cases(state)]
     urgent_groups = (
-        (build_case(item.header) for item in influential if not item.has_pass),
         disputed[_Urgency.UNDECIDED],
         disputed[_Urgency.HOLDS_ROUNDS],
         hinted,
         sorted(holding, key=lambda case: case.slot.round_number),
-        disputed[_Urgency.HOLDS_NOTHING],
-        (build_case(item.header) for item in struck),
     )
     replayable = (
         Case(item.signed_header, round_.base.stripe_weights)
@@ -115,7 +141,12 @@ def list_cases(
                 yield Case(task.header, task.stripe_weights)
 
     cases = chain(
-        *map(share.order_cases, urgent_groups),
+        share.select_available_cases(tainting),
+        *map(share.select_own_cases, urgent_groups),
+        tainting,
+        *urgent_groups,
+        share.order_cases(disputed[_Urgency.HOLDS_NOTHING]),
+        share.order_cases(build_case(item.header) for item in struck),
         replayable,
         map(build_case, list_readmissible_headers(state)),
         islice(iterate_audits(is_final=False), MAX_AUDIT_CASES),
@@ -127,6 +158,24 @@ def list_cases(
         islice(share.order_cases(presumed), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
+
+
+def _select_first_cases(
+    state: LedgerState, cases: Iterable[Case], suspect_indexes: set[ParticipantIndex]
+) -> list[Case]:
+    """Return the cases that have no party in `suspect_indexes`, and add their parties to it.
+
+    A faulty key both fakes and challenges, and any one of its cases convicts it.
+    """
+    selected = []
+    for case in cases:
+        disputes = state.list_disputes(case.header.body)
+        challengers = {item.challenge.body.challenger_index for item in disputes}
+        party_indexes = {case.header.body.executor_index, *challengers - state.convictions.keys()}
+        if suspect_indexes.isdisjoint(party_indexes):
+            suspect_indexes |= party_indexes
+            selected.append(case)
+    return selected
 
 
 def _list_expiring_cases(state: LedgerState) -> list[Case]:

@@ -101,7 +101,8 @@ class Evaluator:
         self.has_reusable_workers = not is_plugin
         self._ranks: dict[Slot, int] = {}
         self._local_slots: list[Slot] = []
-        self._check_count = 0
+        # The checks that have their inputs, and wait for a lane or a worker.
+        self._ready_slots: list[Slot] = []
         self._requested_slots: list[Slot] = []
         # The most urgent of them, or None after a change. Thousands of waiting jobs share one sort.
         self._admitted_slots: list[Slot] | None = None
@@ -169,22 +170,24 @@ class Evaluator:
             return sum(self.rank_slot(item) <= rank for item in self._local_slots) < lane_count
 
         def has_worker() -> bool:
-            is_long = self._check_count >= MIN_SHARED_QUEUE_FACTOR * lane_count
-            return is_long and self.has_reusable_workers and len(self._worker_slots) < lane_count
+            is_long = len(self._requested_slots) >= MIN_SHARED_QUEUE_FACTOR * lane_count
+            is_idle = self.has_reusable_workers and len(self._worker_slots) < lane_count
+            return is_long and is_idle and slot == min(self._ready_slots, key=self.rank_slot)
 
-        self._check_count += 1
-        try:
-            with self._enter_queue(slot):
-                inputs = await self._load_inputs(slot, case.stripe_weights, case.named_digest)
+        with self._enter_queue(slot):
+            inputs = await self._load_inputs(slot, case.stripe_weights, case.named_digest)
+            self._ready_slots.append(slot)
+            try:
                 await self._queue_changes.wait_until(lambda: has_lane() or has_worker(), None)
-                if has_lane():
-                    execution = await self._execute_locally(slot, *inputs)
-                    return execution.compute_result(self._run.run_id, slot)
-                async with self._acquire_worker(slot):
-                    program = self.resources.program
-                    return await self._confirmer.execute_slot(program, slot, *inputs, 0)
-        finally:
-            self._check_count -= 1
+            finally:
+                self._ready_slots.remove(slot)
+                self._queue_changes.notify()
+            if has_lane():
+                execution = await self._execute_locally(slot, *inputs)
+                return execution.compute_result(self._run.run_id, slot)
+            async with self._acquire_worker(slot):
+                program = self.resources.program
+                return await self._confirmer.execute_slot(program, slot, *inputs, 0)
 
     async def confirm_result(self, case: Case) -> list[SlotResult]:
         """Return the equal results of independent executions, or raise `NoResultError`."""
@@ -338,21 +341,29 @@ class Evaluator:
             self._queue_changes.notify()
 
     def _select_urgent_slots(self, slots: list[Slot]) -> list[Slot]:
-        """The slots for the workers must need no further weights."""
-        ordered, count = sorted(slots, key=self.rank_slot), self._max_loaded_count
-        bases = {slot.base_digest for slot in ordered[:count]}
-        further = ordered[count : count + self._max_worker_count]
-        return ordered[:count] + [slot for slot in further if slot.base_digest in bases]
+        """Return a slot for each lane and worker and one more, on `_max_loaded_count` bases."""
+        count = self._max_loaded_count
+        ordered = sorted(slots, key=self.rank_slot)[: count + self._max_worker_count]
+        bases = list(dict.fromkeys(slot.base_digest for slot in ordered))[:count]
+        return [slot for slot in ordered if slot.base_digest in bases]
 
-    async def _load_inputs(
-        self, slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
-    ) -> tuple[Weights, Dataset]:
+    async def wait_for_turn(self, slot: Slot) -> None:
+        """Return once an execution of `slot` would load its inputs at once."""
+        with self._enter_queue(slot):
+            await self._wait_for_admission(slot)
+
+    async def _wait_for_admission(self, slot: Slot) -> None:
         def is_admitted() -> bool:
             if self._admitted_slots is None:
                 self._admitted_slots = self._select_urgent_slots(self._requested_slots)
             return slot in self._admitted_slots
 
         await self._queue_changes.wait_until(is_admitted, None)
+
+    async def _load_inputs(
+        self, slot: Slot, stripe_weights: tuple[Digest, ...], named_digest: Digest | None
+    ) -> tuple[Weights, Dataset]:
+        await self._wait_for_admission(slot)
         # Digests verify the inputs. An index that is too high by mistake would block every read.
         self.downloader.session.forget_position()
         self.refresh_exclusions()

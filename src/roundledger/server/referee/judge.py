@@ -14,7 +14,12 @@ from roundledger.dispute.game import Game
 from roundledger.ledger.amendments import select_header_training
 from roundledger.ledger.audits.hooks import has_pending_audit
 from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
-from roundledger.ledger.disputes import list_convictions, list_header_records, needs_reexecution
+from roundledger.ledger.disputes import (
+    list_challenges,
+    list_convictions,
+    list_header_records,
+    needs_reexecution,
+)
 from roundledger.ledger.suspicions import build_untried_command
 from roundledger.ledger.takedowns import has_removed_data, may_read_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
@@ -41,6 +46,7 @@ from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.exchanges import ExchangeRouter
 from roundledger.server.referee.second_opinions import list_reproducing_referees
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.referee.struck_work import is_neutralized
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.registry import is_built_in
@@ -247,17 +253,20 @@ class Judge:
 
     async def _obtain_results(self, case: Case) -> list[SlotResult]:
         """Return at least two equal results that share no memory."""
-        claimed_result = get_claimed_result(case.header.body)
-        if not (
-            self._is_suspect(case.header.body)
-            or self._count_convictions(Verdict(case.header, (), claimed_result))
+        expected_result = self._find_expected_result(case.header.body)
+        if expected_result and not self._count_convictions(
+            Verdict(case.header, (), expected_result)
         ):
-            # The executor's own execution confirms a result that convicts nobody.
+            # Its signer's own execution confirms a result that convicts nobody.
             with suppress(ExecutionFailedError):  # The trials below tell whose fault it is.
                 result = await self._execute_once(case)
                 verdict = Verdict(case.header, (), result)
-                if result == claimed_result and not self._count_convictions(verdict):
-                    return [result, claimed_result]
+                is_expected = result == expected_result and (
+                    result == get_claimed_result(case.header.body)
+                    or result == self._find_expected_result(case.header.body)
+                )
+                if is_expected and not self._count_convictions(verdict):
+                    return [result, expected_result]
         return await self._evaluator.confirm_result(case)
 
     async def _execute_once(self, case: Case) -> SlotResult:
@@ -269,6 +278,22 @@ class Judge:
             case.slot, case.stripe_weights, case.named_digest
         )
         return execution.compute_result(self._run.run_id, case.slot)
+
+    def _find_expected_result(self, header: Header) -> SlotResult | None:
+        """Return the signed result that a re-execution probably gives, if it may confirm one.
+
+        A challenger's counts only if the ledger already treats `header` as a fake in every way.
+        """
+        if not self._is_suspect(header):
+            return get_claimed_result(header)
+        state = self._follower.state
+        records = list_header_records(state, header)
+        if not (is_built_in(self._run.manifest.recipe.program.name) and records) or not all(
+            is_neutralized(state, item) for item in records
+        ):
+            return None
+        results = {item.result for item in list_challenges(state, header)}
+        return results.pop() if len(results) == 1 else None
 
     def _is_suspect(self, header: Header) -> bool:
         """Work that an auditor has passed is probably correct, so one execution settles it."""

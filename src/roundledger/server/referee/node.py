@@ -50,8 +50,13 @@ from roundledger.server.referee.losses import LossRecorder
 from roundledger.server.referee.lost_bases import LostBases
 from roundledger.server.referee.reference_search import ReferenceSearch
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.server.referee.struck_work import list_unchecked_work, select_presumed_work
+from roundledger.server.referee.struck_work import (
+    StruckWork,
+    list_unchecked_work,
+    select_presumed_work,
+)
 from roundledger.server.referee.suspect_cases import SuspectCases
+from roundledger.server.referee.taken_cases import TakenCases
 from roundledger.training.execution import Execution, ExecutionFailedError
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
@@ -106,6 +111,7 @@ class Referee:
         self._losses = LossRecorder(
             context, follower, self._evaluator, confirmer, self._compute_standby_delay_ms
         )
+        self._taken_cases = TakenCases(self._lane_count)
         self._hints = Hints(follower, self._job_event.set)
         self._reports = FakeReports(
             follower, self._evaluator, self._suspect_cases, self._job_event.set
@@ -155,7 +161,8 @@ class Referee:
 
     def _get_share(self) -> Share:
         names = sorted({self._name, *NodeRole.REFEREE.select_names(self._node_urls)})
-        return Share(names.index(self._name), len(names))
+        taken_cases = self._taken_cases.select_cases()
+        return Share(names.index(self._name), len(names), self._lane_count, taken_cases)
 
     def _confirm_ledger_at_commit(self, outcome: Outcome) -> None:
         """Only the aggregators can judge a ledger's history, and a commit needs their consent."""
@@ -212,18 +219,28 @@ class Referee:
                 ranked = [*self._suspect_cases, *list_cases(self.state, suspected, hinted, share)]
             ranked = self._reports.append_case(ranked, has_mismatch=self._judge.guard.has_mismatch)
             self._evaluator.order_cases(ranked)
+            if share.referee_count > 1:
+                self._taken_cases.update_cases(ranked, self._estimate_execution_ms())
             self.confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_results(self.state, cases)
             self._judge.guard.observe_state(self._follower.state)
-            if self._is_overloaded():
+            if self._is_overloaded(hinted):
                 self._overload_event.set()
             else:
                 self._overload_event.clear()
             jobs = self._list_jobs([case for case in cases if case not in suspected])
+            if presumed := self._select_presumed_work():
+                ids = tuple(item.contribution_id for item in presumed)
+                command = PresumeFakes(StruckSelection(contribution_ids=ids))
+                propose = partial(self._judge.propose_command, command)
+                jobs[command] = partial(self._repeat_job, propose)
+            # A cancelled confirmation costs its worker process.
+            headers = {item.header for item in presumed}
+            deferred = {case for case in cases if case.header in headers} if headers else ()
             for key in [key for key in tasks if key not in jobs]:
                 tasks.pop(key).cancel()
             for key, job in jobs.items():
-                if key not in tasks:
+                if key not in tasks and key not in deferred:
                     tasks[key] = group.create_task(self._start_job(job))
             pause_ms = SCHEDULING_PAUSE_FACTOR * (get_monotonic_ms() - start_ms)
             await asyncio.sleep(
@@ -248,20 +265,18 @@ class Referee:
             )
         if order := self._judge.guard.find_confirmation(self.state):
             jobs[order] = partial(self._repeat_job, self._settle_false_references)
-        if command := self._plan_presumption():
-            jobs[command] = partial(self._repeat_job, partial(self._judge.propose_command, command))
         return jobs
 
-    def _plan_presumption(self) -> PresumeFakes | None:
-        execution_ms = 1000 * self.engine.estimate_speed().contribution_seconds
+    def _estimate_execution_ms(self) -> float:
+        """Return the time for a lower slot, or 0 before the first execution."""
+        return 1000 * self.engine.estimate_speed().contribution_seconds
+
+    def _select_presumed_work(self) -> list[StruckWork]:
         lane_count = self._lane_count * self._get_share().referee_count
         lane_count *= 1 + self._evaluator.has_reusable_workers
         unchecked = list_unchecked_work(self.state)
-        selected = select_presumed_work(self.state, unchecked, execution_ms, lane_count)
-        contribution_ids = tuple(item.contribution_id for item in selected)
-        return (
-            PresumeFakes(StruckSelection(contribution_ids=contribution_ids)) if selected else None
-        )
+        execution_ms = self._estimate_execution_ms()
+        return select_presumed_work(self.state, unchecked, execution_ms, lane_count)
 
     async def _get_instance(self, request: Empty) -> RefereeInstanceReply:
         return RefereeInstanceReply(self.state.position, self._judge.guard.confirmation.instance)
@@ -275,13 +290,19 @@ class Referee:
         await wait_for_event(self._overload_event, self._compute_standby_delay_ms())
         await job()
 
-    def _is_overloaded(self) -> bool:
+    def _is_overloaded(self, hinted: list[Case]) -> bool:
         """Return whether one referee would leave long executions waiting. No standby waits then."""
         state = self.state
-        if not needs_head_start(self.engine, state.policy.round_ms):
+        # A standby may never have completed an execution.
+        if self._estimate_execution_ms() and not needs_head_start(
+            self.engine, state.policy.round_ms
+        ):
             return False
+        # Each of these occupies a lane and a worker.
+        contested = {*(item.header for item in state.disputes), *(i.header.body for i in hinted)}
         case_count = len(state.disputes) + len(list_unchecked_struck(state))
-        return case_count > MIN_SHARED_QUEUE_FACTOR * self._lane_count
+        lane_count = self._lane_count
+        return len(contested) > lane_count or case_count > MIN_SHARED_QUEUE_FACTOR * lane_count
 
     async def _repeat_job(self, attempt: Job) -> None:
         last_message = None
@@ -305,6 +326,8 @@ class Referee:
 
     async def _settle_case(self, case: Case) -> None:
         async def settle() -> None:
+            # Convictions during the wait can make one execution enough.
+            await self._evaluator.wait_for_turn(case.slot)
             if await self._judge.settle_case(case, is_hinted=case in self._hints):
                 self._hints.reject_case(case)
 

@@ -4,6 +4,7 @@ Waiting for a check costs finality, and presuming a fake costs the recomputation
 round, which all struck work shares. See journal/presumed-fakes.md.
 """
 
+import math
 from statistics import fmean
 from typing import NamedTuple
 
@@ -20,9 +21,6 @@ from roundledger.protocol.identifiers import ContributionId, RoundNumber
 MIN_CHECK_ROUND_FRACTION = 1 / 20
 # From this many round lengths of queued work on, the presumptions that cost little are made.
 BUSY_ROUND_COUNT = 1
-# The checks of several keys may take a challenge window, or this many round lengths.
-# A longer queue feeds itself: each later conviction strikes the rounds that it keeps from finality.
-MIN_QUEUE_ROUND_COUNT = 4
 
 
 class StruckWork(NamedTuple):
@@ -48,6 +46,14 @@ def _describe_work(state: LedgerState, item: Contribution) -> StruckWork:
         bool(item.unconfirmed_challenges),
         None if number is None or state.rounds[number].base.is_tainted else number,
     )
+
+
+def is_neutralized(state: LedgerState, item: Contribution) -> bool:
+    """Return whether finding `item` false would taint no base and disprove no pass."""
+    is_rejected = item.finding is Finding.PRESUMED_FALSE or item.unconfirmed_challenges
+    has_passer = item.audits.voided_indexes or list_liable_auditors(state, item)
+    is_harmless = not (has_passer or _describe_work(state, item).influenced_round)
+    return bool(item.strike_index and is_rejected and is_harmless)
 
 
 def list_presumed_headers(state: LedgerState) -> list[SignedHeader]:
@@ -91,13 +97,32 @@ def select_presumed_work(
     # By the round that they would taint: the checks that the selection leaves necessary.
     numbers = sorted(filter(None, (item.influenced_round for item in unchecked)))
     numbers = [number for number in numbers if not first_round or number < first_round]
-    max_count = int(max(state.policy.window_ms, MIN_QUEUE_ROUND_COUNT * round_ms) / check_ms)
-    is_shared = len({item.header.body.executor_index for item in unchecked}) > 1
-    if is_shared and len(numbers) > max_count:
-        first_round = numbers[max_count]
+    if len({item.header.body.executor_index for item in unchecked}) > 1:
+        first_round = _find_cheapest_taint(state, numbers, check_ms / round_ms) or first_round
     if first_round is None:
         return selected
     return [item for item in unchecked if (item.influenced_round or first_round) >= first_round]
+
+
+def _find_cheapest_taint(
+    state: LedgerState, influenced_rounds: list[RoundNumber], check_rounds: float
+) -> RoundNumber | None:
+    """Return the first round to recompute, or None if no recomputation shortens the run.
+
+    `influenced_rounds` is sorted, and has one element for each check of `check_rounds` round
+    lengths. A queue delays the run only at the history bound, or after the last round's window.
+    The checks that remain overlap the recomputation.
+    """
+    policy, newest = state.policy, state.last_opened_round
+    end_round = (state.last_round or math.inf) + policy.window_ms / policy.round_ms
+    # In round lengths: the delay by the checks so far, and each choice's delay.
+    stall_rounds, delays = 0.0, dict[RoundNumber | None, float]()
+    for count, number in enumerate(influenced_rounds, len(state.disputes) + 1):
+        delays.setdefault(number, max(stall_rounds, newest - number + 1))
+        slack_rounds = min(number - 1 + policy.history_bound, end_round) - newest
+        stall_rounds = max(stall_rounds, count * check_rounds - slack_rounds)
+    delays[None] = stall_rounds
+    return min(reversed(delays), key=delays.__getitem__)
 
 
 def _is_cheap(state: LedgerState, item: StruckWork, is_busy: bool) -> bool:
