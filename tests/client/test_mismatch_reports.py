@@ -10,11 +10,17 @@ from roundledger.client.events import AuditPassed, ChallengeOpened, HeaderSigned
 from roundledger.client.execution import mismatch_reports, runner
 from roundledger.client.execution.reference import ReferenceMismatchError
 from roundledger.harness.behaviors import CorruptOperation
+from roundledger.harness.faulty_program import corrupt_operation
 from tests.client.scenarios import ROUND_MS
 from tests.referee import test_final_fakes
-from tests.referee.test_final_fakes import create_audited_cluster, start_colluding_auditors
+from tests.referee.test_final_fakes import (
+    create_audited_cluster,
+    install_wrong_release,
+    start_colluding_auditors,
+)
 from tests.referee.test_mistakes import list_problems
 from tests.replica.test_due_rechecks import confirm_referee
+from tests.simulation.loop import wait_until
 from tests.support.convictions import get_convictions
 
 NEWCOMERS = (1, 2)
@@ -84,3 +90,31 @@ def test_wrong_installation_ends_the_volunteer_before_it_enrolls(monkeypatch, ha
     timeout_seconds = mismatch_reports.ANSWER_TIMEOUT_ROUNDS * ROUND_MS / 1000
     assert (cluster.loop.time() - start_seconds[0] < timeout_seconds) == has_referee
     assert 5 not in cluster.observer.state.participants
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_referee_that_doubts_itself_on_a_silent_ledger_keeps_no_wrong_volunteer(monkeypatch):
+    """The referee's check fails after the last entry, because the rounds wait for its audits."""
+    cluster = create_audited_cluster(3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        cluster.kill_process("referee-0")
+        await asyncio.sleep(40 * ROUND_MS / 1000)
+        cluster.start_node("referee-0")
+        await asyncio.sleep(0.001)
+        referee = cluster.nodes["referee-0"]
+        referee.engine.pace = lambda job: ROUND_MS / 1000
+        await wait_until(lambda: referee._has_passed_self_test)
+        install_wrong_release(cluster)
+        await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
+        start_plugin_volunteer(cluster, monkeypatch, 5)
+        resources = cluster.participants[5].resources
+        resources.program = corrupt_operation(resources.program, 1, 0)
+        await cluster.wait_for_state(lambda state: 5 in state.participants)
+
+    with pytest.raises(ReferenceMismatchError, match="install the release"):
+        cluster.loop.run(run_scenario())

@@ -52,7 +52,9 @@ class RecordingReports(FakeReports):
                 and header.slot.host_index < ABSENT_HOST_INDEX
             ),
         )
-        super().__init__(SimpleNamespace(state=state, wait_for_index=AsyncMock()), None, (), None)
+        super().__init__(
+            SimpleNamespace(state=state, wait_for_index=AsyncMock()), None, (), None, lambda: False
+        )
         self.host_indexes = []
         self.append_case(())
         self.task = asyncio.create_task(self.run())

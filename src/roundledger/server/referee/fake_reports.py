@@ -62,7 +62,12 @@ class FakeReports:
         evaluator: Evaluator,
         suspect_cases: SuspectCases,
         notify_change: Callable[[], None],
+        has_mismatch: Callable[[], bool],
     ) -> None:
+        """While `has_mismatch`, no report becomes overdue: a wrong referee's answer would keep an
+        equally wrong volunteer waiting.
+        """
+        self._has_mismatch = has_mismatch
         self._follower = follower
         self._evaluator = evaluator
         self._suspect_cases = suspect_cases
@@ -76,7 +81,7 @@ class FakeReports:
         self._suspended_until_ms: LruCache[str, int] = LruCache(MAX_TRACKED_KEY_COUNT)
         self._is_reproduced: LruCache[Header, bool] = LruCache(MAX_PENDING_COUNT)
         self._current: Case | None = None
-        self._is_idle = self._has_mismatch = False
+        self._is_idle = False
         # The time from which the next or the current report is overdue.
         self._overdue_ms = 0
         self._changes = ChangeNotifier()
@@ -100,13 +105,8 @@ class FakeReports:
             has_suspected_fake=any(True for _ in self._suspect_cases),
         )
 
-    def append_case(self, cases: Iterable[Case], *, has_mismatch: bool = False) -> list[Case]:
-        """Return the referee's `cases`, and behind them the report that is being executed.
-
-        With `has_mismatch`, no report becomes overdue: a wrong referee's answer would keep an
-        equally wrong volunteer waiting.
-        """
-        self._has_mismatch = has_mismatch
+    def append_case(self, cases: Iterable[Case]) -> list[Case]:
+        """Return the referee's `cases`, and behind them the report that is being executed."""
         ordered = list(cases)
         self._is_idle = not ordered
         self._changes.notify()
@@ -143,7 +143,7 @@ class FakeReports:
         """Within a rank, contributions to non-final rounds go first: a rollback can undo them."""
         await self._changes.wait_until(lambda: any(self._pending.values()), None)
         while True:
-            await self._changes.wait_until(lambda: self._is_idle or not self._has_mismatch, None)
+            await self._changes.wait_until(lambda: self._is_idle or not self._has_mismatch(), None)
             overdue_delay_ms = OVERDUE_ROUND_COUNT * self._follower.state.policy.round_ms
             rank = self._select_rank(overdue_delay_ms)
             turn_ms = self._turn_ms[rank]

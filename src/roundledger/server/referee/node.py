@@ -114,7 +114,11 @@ class Referee:
         self._taken_cases = TakenCases(self._lane_count)
         self._hints = Hints(follower, self._job_event.set)
         self._reports = FakeReports(
-            follower, self._evaluator, self._suspect_cases, self._job_event.set
+            follower,
+            self._evaluator,
+            self._suspect_cases,
+            self._job_event.set,
+            lambda: judge.guard.has_mismatch,
         )
         self._search = ReferenceSearch(context, follower, self._evaluator, self._suspect_cases)
         self._lost_bases = LostBases(context, follower, judge)
@@ -217,7 +221,7 @@ class Referee:
             if overdue := self._reports.find_overdue_case():
                 hinted.append(overdue)
                 ranked = [*self._suspect_cases, *list_cases(self.state, suspected, hinted, share)]
-            ranked = self._reports.append_case(ranked, has_mismatch=self._judge.guard.has_mismatch)
+            ranked = self._reports.append_case(ranked)
             self._evaluator.order_cases(ranked)
             if share.referee_count > 1:
                 self._taken_cases.update_cases(ranked, self._estimate_execution_ms())
