@@ -116,7 +116,7 @@ class Replicator:
         if verified:
             await store.store_updates(verified)
         else:
-            store.changes.notify()  # The new entries have yet to be judged.
+            store.changes.notify_routine()  # The new entries have yet to be judged.
         is_stored = tuple(bool(entry and self._is_stored(entry.header.body)) for entry in entries)
         if any(request.payloads):
             for entry in filter(None, compress(entries, request.payloads)):

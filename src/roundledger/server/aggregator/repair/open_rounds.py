@@ -100,7 +100,8 @@ class OpenRoundRepairer:
         if newest and self._peers.is_receiving() and not store.holds_updates(newest):
             # On a full link, a relay takes longer than the grace. If it breaks, nothing is stored.
             growing_rounds |= {newest.round_number}
-            asyncio.get_running_loop().call_later(ARRIVAL_CHECK_MS / 1000, store.changes.notify)
+            loop = asyncio.get_running_loop()
+            loop.call_later(ARRIVAL_CHECK_MS / 1000, store.changes.notify_routine)
         failures, fetched_count = [], self._restorer.fetched_count
         for round_ in reversed(list(ledger.state.rounds.values())):
             is_derived = round_.round_number <= self._deriver.get_derived_round()
