@@ -137,6 +137,11 @@ def test_extra_audits_of_a_large_fleet_share_one_limit():
     assert compute_optional_rate(script.state) == 250 - 8 * 0.5
 
 
+@pytest.mark.parametrize(("host_count", "expected_ppm"), [(220, MILLION), (230, 600_000)])
+def test_repeats_take_the_share_of_the_spares_only_to_repeat_every_pass(host_count, expected_ppm):
+    assert select_repeat_ppm(create_script().state, host_count) == expected_ppm
+
+
 @pytest.mark.parametrize("slowdown", [1, 1.2])
 def test_a_busy_fleet_finalizes_only_contributions_with_two_passes(slowdown):
     class CheckedSimulation(RefereeSimulation):

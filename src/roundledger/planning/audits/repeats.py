@@ -19,6 +19,8 @@ RATE_STEP_PPM = 50_000
 MIN_OPERATOR_COUNT = 4
 # Each audit beyond the policy costs the replicas a poll and a pass. Repeats may take half of these.
 MAX_EXTRA_AUDITS_PER_SECOND = 250
+# They may take this share if that repeats every pass, because no spares are needed then.
+FULL_REPEAT_SHARE = 0.8
 
 
 def has_enough_operators(state: LedgerState, arriving_indexes: Iterable[ParticipantIndex]) -> bool:
@@ -42,8 +44,10 @@ def select_repeat_ppm(state: LedgerState, host_count: int) -> int:
 
 def compute_max_repeat_ppm(policy: AuditPolicy, round_ms: int, host_count: int) -> int:
     """Return the highest raised rate that the replicas allow."""
-    max_extra_count = MAX_EXTRA_AUDITS_PER_SECOND / 2 * round_ms / 1000
-    max_ppm = min(MILLION, policy.repeat_ppm + int(MILLION * max_extra_count / host_count))
+    max_extra_ppm = MILLION * MAX_EXTRA_AUDITS_PER_SECOND * round_ms / 1000 / host_count
+    if policy.repeat_ppm + FULL_REPEAT_SHARE * max_extra_ppm >= MILLION:
+        return MILLION
+    max_ppm = policy.repeat_ppm + int(max_extra_ppm / 2)
     return max_ppm - max_ppm % RATE_STEP_PPM
 
 
@@ -52,4 +56,5 @@ def compute_optional_rate(state: LedgerState) -> float:
     extra_ppm = max(0, state.audits.pool.repeat_ppm - state.audits.policy.repeat_ppm)
     host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
     repeat_rate = host_count * extra_ppm / MILLION * 1000 / state.policy.round_ms
-    return MAX_EXTRA_AUDITS_PER_SECOND - min(repeat_rate, MAX_EXTRA_AUDITS_PER_SECOND / 2)
+    max_share = FULL_REPEAT_SHARE if state.audits.pool.repeat_ppm == MILLION else 1 / 2
+    return MAX_EXTRA_AUDITS_PER_SECOND - min(repeat_rate, max_share * MAX_EXTRA_AUDITS_PER_SECOND)
