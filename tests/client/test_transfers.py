@@ -248,6 +248,14 @@ def test_the_first_delta_is_not_hedged_while_the_whole_fleet_fetches_it(scenario
     assert [name for source, name in calls if source == "client"] == ["locate_delta", "get_delta"]
 
 
+def test_initial_weights_take_one_unhedged_request_per_delta_size(scenario):
+    assignment = scenario.wait_for_assignment(1)
+    scenario.session.min_hedge_ms = ROUND_MS / 50
+    scenario.transport.delays_seconds["get_weights"] = ROUND_MS / 15 / 1000
+    scenario.load_assignment(assignment)
+    assert scenario.transport.call_counts["get_weights"] <= 4
+
+
 def test_cache_that_ignores_ranges_is_asked_once_per_worker(scenario):
     scenario.run(scenario.start_cluster())
     (digest,) = scenario.wait_for_assignment(2).stripe_weights

@@ -335,12 +335,12 @@ class Downloader:
         return max(MIN_CHUNK_BYTES, int(limit.bytes_per_second * LIMITED_REQUEST_SECONDS))
 
     def _compute_first_hedge_ms(self, session: Session, download: Download) -> float | None:
-        """All hosts fetch their first delta at once, and none has measured a latency yet.
+        """All hosts fetch the initial weights and their first delta at once.
 
-        Early hedges would double that load. Uploads have already shown which nodes are down.
+        None has measured a latency yet, and early hedges would multiply that load.
         """
-        is_delta = download.endpoint is stripes.GET_DELTA
-        if is_delta and not session.estimate_slow_latency_ms(download.endpoint.name):
+        is_shared = download.endpoint is stripes.GET_DELTA or download.request.round_number == 0
+        if is_shared and not session.estimate_slow_latency_ms(download.endpoint.name):
             return FIRST_HEDGE_ROUND_FRACTION * self.round_ms
         return None
 

@@ -240,8 +240,9 @@ class WeightsCache:
             await _fetch_snapshot(downloader, stripe, version, download)
             return version, steps
         download = downloader.plan_weights(stripe.index, target.round_number, digest)
-        if nearby_rounds:
+        if nearby_rounds or target.round_number == 0:
             # The link carries a delta per round, so smaller ranges would only add round trips.
+            # All hosts request the initial weights at once.
             download.merge_ranges(get_delta_bytes(self._recipe, stripe.index))
         await _fetch_snapshot(downloader, stripe, target, download)
         return target, []
