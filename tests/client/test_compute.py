@@ -90,6 +90,19 @@ def test_reservation_keeps_the_device_free_for_a_slot_until_it_ends(slot_start_t
     assert device.run(run_jobs()) == [pytest.approx(expected)]
 
 
+def test_job_with_slow_steps_begins_no_second_one_that_would_delay_a_slot():
+    device = Device()
+
+    async def run_jobs():
+        origin = await device.run_job(Purpose.SLOT)
+        device.engine.pace = lambda job: STEP_COUNT * (5 if job.purpose is Purpose.AUDIT else 1)
+        device.engine.reserve_device(origin + 7, origin + 12)
+        jobs = device.run_job(Purpose.AUDIT), device.run_job(Purpose.SLOT, 7)
+        return [end_time - origin for end_time in await asyncio.gather(*jobs)]
+
+    assert device.run(run_jobs()) == [pytest.approx([27, 11])]
+
+
 def test_error_of_one_job_reaches_only_its_caller():
     device = Device()
 

@@ -23,6 +23,8 @@ T = TypeVar("T")
 
 # The number of recent executions from which the device's speed is estimated.
 SPEED_SAMPLE_COUNT = 5
+# A job whose latest step took this multiple of the device's usual step is planned by that step.
+SLOW_STEP_FACTOR = 3
 
 
 class Purpose(IntEnum):
@@ -64,6 +66,8 @@ class _Task:
     max_step_share: float = 0
     busy_seconds: float = 0
     idle_seconds: float = 0
+    # Of the latest step that ran by itself, idle periods included.
+    step_seconds: float = 0
     # The computing thread reads it after each step.
     is_interrupted: bool = False
     # At most one. In `result`, it would form a cycle with its traceback, which has the inputs.
@@ -215,7 +219,10 @@ class ComputeEngine:
             return False
         if (start_time := self._get_reserved_time(task)) is None:
             return True
-        return asyncio.get_running_loop().time() + self.estimate_speed().step_seconds <= start_time
+        step_seconds = self.estimate_speed().step_seconds
+        if task.step_seconds > SLOW_STEP_FACTOR * step_seconds > 0:
+            step_seconds = task.step_seconds
+        return asyncio.get_running_loop().time() + step_seconds <= start_time
 
     def _get_reserved_time(self, task: _Task) -> float | None:
         """Return the start of the reservation, unless there is none or `task` may use it."""
@@ -260,6 +267,8 @@ class ComputeEngine:
             used_seconds = min(busy_seconds, time.process_time() - start_cpu_seconds)
         idle_seconds = max(0, used_seconds / self._duty_cycle - busy_seconds)
         task.idle_seconds += idle_seconds
+        if stops_after_step:
+            task.step_seconds = used_seconds / self._duty_cycle
         if outcome and not task.result.done():
             task.result.set_result(*outcome)
             if task.job.purpose is not Purpose.DISPUTE and task.completed_share:
