@@ -11,6 +11,7 @@ from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.audits.shares import TOTAL_SHARE, compute_ready_shares
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.setup.settings import RunSettings
+from roundledger.planning.audits.idle_work import MIN_GAIN, compute_min_gain
 from roundledger.planning.audits.pacing import BACKLOG_MARGIN, find_pace_blocker
 from roundledger.planning.audits.weights import Devices, divide_audits
 from roundledger.protocol import entries
@@ -143,3 +144,17 @@ def test_rounds_keep_their_recent_interval_while_repeats_near_the_history_bound(
     assert find_pace_blocker(script.state, script.time_ms).code == "audit_pace"
     script.answer_audits()
     assert find_pace_blocker(script.state, script.time_ms) is None
+
+
+def test_duplicates_must_gain_more_while_repeats_are_behind_unless_rollbacks_recur():
+    script = create_script(revision=3)
+    script.run_planner()
+    for _ in range(4):
+        script.run_rounds()
+        script.answer_audits(lambda index, task: task.reason is AuditReason.SAMPLE)
+    gains = []
+    for index in range(2):
+        script.convict_participant(index)
+        gains.append(compute_min_gain(script.state, script.time_ms))
+    assert gains[0] > 3 * MIN_GAIN and gains[1] == MIN_GAIN
+    assert compute_min_gain(script.state, script.time_ms + 4 * ROUND_MS) > 3 * MIN_GAIN

@@ -54,6 +54,8 @@ VERDICT_DELAY = 0.25
 MIN_GAIN = 0.12
 # A duplicate takes its time from the repeats, so the least gain rises with `count_excess_rounds`.
 MIN_GAIN_PER_EXCESS_ROUND = 0.15
+# It does not while two rollbacks are within this many round lengths, because more fakes are likely.
+INCIDENT_ROUND_COUNT = 4
 # A duplicate delays its auditor's next audits, so it must also gain this share of its own time.
 MIN_GAIN_FACTOR = 0.7
 PLANNING_INTERVAL = 0.025
@@ -80,6 +82,14 @@ def _drop_leading(auditors: list[int], taken: Set[int]) -> None:
     """Remove those of `taken` from the part of `auditors` that one contribution tries."""
     while not taken.isdisjoint(leading := auditors[:MAX_TRIAL_COUNT]):
         auditors[:MAX_TRIAL_COUNT] = [auditor for auditor in leading if auditor not in taken]
+
+
+def compute_min_gain(state: LedgerState, time_ms: int) -> float:
+    """Return the round lengths by which a duplicate must shorten a verdict."""
+    start_ms = time_ms - INCIDENT_ROUND_COUNT * state.policy.round_ms
+    if len(state.rollbacks) > 1 and state.rollbacks[-2].time_ms > start_ms:
+        return MIN_GAIN
+    return MIN_GAIN + MIN_GAIN_PER_EXCESS_ROUND * count_excess_rounds(state)
 
 
 class IdleWork:
@@ -140,6 +150,7 @@ class IdleWork:
         # A duplicate would start at once at an available auditor.
         is_deferred = table.contributions["audit_reason"][queued.rows] == ReasonCode.REPEAT.value
         is_deferred &= queued.round_numbers + DEFERRED_ROUND_COUNT > state.last_opened_round
+        is_deferred |= queued.has_pass & bool(state.audits.pool.repeat_weights)
         is_deferred |= queued.assignments["kind"] == KindCode.SPARE.value
         is_urgent = queued.is_required & ~is_deferred
         is_available = table.participants["is_ready"] & (queued.count_by_auditor(is_urgent) == 0)
@@ -244,7 +255,7 @@ class IdleWork:
         )
         duties, start_ms = self._devices.lower_duties, time_ms + TRANSFER_DELAY * round_ms
         finishes_ms = start_ms + duties[fast[0]] * items["work_factor"] * round_ms
-        least_gain = MIN_GAIN + MIN_GAIN_PER_EXCESS_ROUND * count_excess_rounds(state)
+        least_gain = compute_min_gain(state, time_ms)
         gains_ms = answers_ms - np.maximum(finishes_ms, harmless_ms)
         # An audit that is drawn in this entry has no assignment yet, and is not overdue.
         is_worthwhile = (gains_ms >= least_gain * round_ms) & np.isin(rows, queued.rows)
