@@ -10,6 +10,8 @@ from tests.ledger.script import AUDITORS, LedgerScript
 
 OFFENDER, ABSENT = 0, 1
 ROUND_MS = 90_000
+# Of an executor that usually takes 1 s: 1.25 times that, a round trip and the spacing of entries.
+TIMEOUT_MS = 1250 + 50 + 60
 
 
 def reopen_round(durations_ms):
@@ -45,7 +47,7 @@ def test_host_times_out_soon_after_its_usual_duration():
     fill_slots(script, [2, 3], 1000)
     assert script.appoint_substitutes([2]) == ()
     script.time_ms = script.substitutes.next_timeout_ms
-    assert script.time_ms - script.state.open_round.opened_ms == 1300
+    assert script.time_ms - script.state.open_round.opened_ms == TIMEOUT_MS
     assert script.appoint_substitutes([2]) == (Appointment(ABSENT, 2),)
 
 
@@ -55,7 +57,7 @@ def test_timeout_doubles_the_substitutes_and_nobody_loses_eligibility():
     counts = []
     for _ in range(5):
         counts.append(len(script.appoint_substitutes(idle_hosts, offline={ABSENT})))
-        script.time_ms += 1299
+        script.time_ms += TIMEOUT_MS - 1
         assert script.appoint_substitutes(idle_hosts, offline={ABSENT}) == ()
         script.time_ms += 1
     assert counts == [1, 1, 2, 4, 8]
@@ -74,7 +76,7 @@ def test_fast_silent_substitutes_cost_a_few_of_their_own_durations(silent_count)
         for item in script.appoint_substitutes(range(2, 100), offline={ABSENT})
     ):
         script.time_ms += 100
-    assert script.time_ms - start_ms <= 1300 * math.log2(silent_count)
+    assert script.time_ms - start_ms <= TIMEOUT_MS * math.log2(silent_count)
 
 
 def test_appointment_of_an_earlier_rollback_blocks_no_new_one():
@@ -97,7 +99,7 @@ def test_last_slots_are_hedged_before_their_timeout():
     assert script.appoint_substitutes(range(1, 41)) == ()
 
 
-@pytest.mark.parametrize(("filled_count", "expected_ms"), [(40, 1300), (10, 3 * ROUND_MS)])
+@pytest.mark.parametrize(("filled_count", "expected_ms"), [(40, TIMEOUT_MS), (10, 3 * ROUND_MS)])
 def test_substitutes_wait_while_much_of_a_large_round_is_late(filled_count, expected_ms):
     script = reopen_round([1000] * 60)
     fill_slots(script, range(1, 1 + filled_count), 1000)
@@ -119,7 +121,7 @@ def test_second_slot_of_a_sampled_round_goes_to_a_substitute_only_as_the_last_re
     assert [item.substitute_index for item in appointments] == [5, 4]
 
 
-@pytest.mark.parametrize(("seal_when_complete", "expected_ms"), [(False, 87_400), (True, 1000)])
+@pytest.mark.parametrize(("seal_when_complete", "expected_ms"), [(False, 87_300), (True, 1000)])
 def test_restarted_round_gets_substitutes_only_if_they_advance_its_seal(
     seal_when_complete, expected_ms
 ):

@@ -15,6 +15,7 @@ from roundledger.ledger.audits.trials import needs_trial
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.table.layout import Floats, Integers
 from roundledger.ledger.table.views import get_contribution
+from roundledger.planning.intervals import compute_entry_spacing_ms
 from roundledger.planning.samples import SampleWindows
 from roundledger.protocol.entries import Appointment, AppointSubstitutes
 from roundledger.protocol.identifiers import (
@@ -23,7 +24,8 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import MILLION
 
 MEASURED_SLOT_COUNT = 5
-# An executor times out after this multiple of its usual duration, plus a round trip.
+# An executor times out after this multiple of its usual duration, plus a round trip and the
+# time for which its header can wait for an `Accept` entry.
 TIMEOUT_FACTOR = 1.25
 TIMEOUT_SLACK_MS = 50
 # Once at most this share of a roster is unfilled, each slot gets two executors.
@@ -189,7 +191,8 @@ class SubstitutePlanner:
         rows = self._state.table.find_participants(indexes)
         is_measured = self._durations_ms.count_samples(rows) > 0
         durations_ms = np.where(is_measured, self._durations_ms.compute_medians(rows), 0)
-        timeouts_ms = (TIMEOUT_FACTOR * durations_ms).astype(np.int64) + TIMEOUT_SLACK_MS
+        slack_ms = TIMEOUT_SLACK_MS + compute_entry_spacing_ms(self._state)
+        timeouts_ms = (TIMEOUT_FACTOR * durations_ms).astype(np.int64) + slack_ms
         default_ms = self._state.policy.substitute_timeout_ms
         return durations_ms, np.where(is_measured, timeouts_ms, default_ms)
 
