@@ -99,7 +99,8 @@ def test_last_slots_are_hedged_before_their_timeout():
     assert script.appoint_substitutes(range(1, 41)) == ()
 
 
-@pytest.mark.parametrize(("filled_count", "expected_ms"), [(40, TIMEOUT_MS), (10, 3 * ROUND_MS)])
+# The entries of 59 hosts are 118 ms apart.
+@pytest.mark.parametrize(("filled_count", "expected_ms"), [(40, 1300 + 118), (10, 3 * ROUND_MS)])
 def test_substitutes_wait_while_much_of_a_large_round_is_late(filled_count, expected_ms):
     script = reopen_round([1000] * 60)
     fill_slots(script, range(1, 1 + filled_count), 1000)

@@ -38,3 +38,18 @@ def test_plans_of_substitutes_are_spaced_by_the_size_of_the_fleet(monkeypatch):
     substitutes.plan_commands = Mock(wraps=substitutes.plan_commands)
     leader.advance_time(2 * ROUND_MS - 100)
     assert substitutes.plan_commands.call_count == 4
+
+
+def test_appointment_has_only_its_own_header_judged_again():
+    script = create_recomputing_script()
+    leader = ScriptedLeader(script)
+    leader.add_reports(headers=[script.build_header(i, executor_index=1) for i in ROSTER[1:]])
+    assert entries.Accept not in leader.apply_plan()
+    pending = leader.planner._headers
+    pending._judge_header = Mock(wraps=pending._judge_header)
+    appointments = (entries.Appointment(5, 1),)
+    command = entries.AppointSubstitutes(script.state.open_round.open_index, appointments)
+    leader.planner.observe_entry(script.append(command))
+    assert entries.Accept in leader.apply_plan()
+    assert pending._judge_header.call_count == 1
+    assert list(script.state.open_round.get_filled_hosts()) == [5]

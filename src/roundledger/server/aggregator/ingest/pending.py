@@ -18,9 +18,10 @@ from roundledger.server.aggregator.ingest.equivocation import (
 )
 from roundledger.server.aggregator.ledger_view import LedgerView
 
-# Frequent commands that cannot change whether a header is admissible.
+# Frequent commands that cannot make an admissible header inadmissible.
 _NEUTRAL_COMMANDS = (
     commands.Tick,
+    commands.AppointSubstitutes,
     commands.AssignAudits,
     commands.RecordPasses,
     DrawAudits,

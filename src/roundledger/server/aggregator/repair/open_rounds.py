@@ -79,10 +79,9 @@ class OpenRoundRepairer:
         digests = {commit.results[store.stripe.index].delta for commit in commits}
         digests.update(item.header.update_digest for item in round_.struck.values())
         digests -= store.catalog.irreproducible_digests
-        if round_.phase is not Phase.ABANDONED and not store.holds_updates(round_):
-            digests.update(round_.list_update_digests())
         return (
-            all(store.rounds.holds(number, digest) for digest in digests)
+            not self._lacks_updates(round_)
+            and all(store.rounds.holds(number, digest) for digest in digests)
             and number not in store.rounds.suspect_rounds
         )
 
@@ -178,12 +177,15 @@ class OpenRoundRepairer:
         rounds = self._store.rounds
         return {number: rounds.get_file_bytes(number) for number in rounds.list_rounds()}
 
+    def _lacks_updates(self, round_: Round) -> bool:
+        if round_.phase is Phase.ABANDONED or not round_.contribution_count:
+            return False
+        holds = self._store.holds_updates if round_.is_sealed else self._store.rounds.holds_accepted
+        return not holds(round_)
+
     async def _repair_updates(self, round_: Round, log_index: int) -> None:
         ledger = self._store.ledger
-        if round_.phase is Phase.ABANDONED or self._store.holds_updates(round_):
-            return
-        is_open = not round_.is_sealed  # `holds_updates` has checked every update of a seal.
-        if not round_.contribution_count or (is_open and self._store.rounds.holds_accepted(round_)):
+        if not self._lacks_updates(round_):
             return
         accepted = (
             item.signed_header

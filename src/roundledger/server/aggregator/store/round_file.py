@@ -44,7 +44,7 @@ class RoundFile:
         self.headers: set[Header] = set()
         # A seal whose updates are known to be in `extents`.
         self.held_seal_index: int | None = None
-        # The same for the slots' contributions with a lower id. It only spares repair a search.
+        # The same for the slots' contributions with a lower id. No vote on a seal relies on it.
         self.unchecked_id = 0
         self._disk = disk
         self._on_stored = on_stored

@@ -1,6 +1,6 @@
 """The headers that aggregators have reported durable and the ledger has not accepted."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
@@ -8,6 +8,7 @@ from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.entries import Appointment
 from roundledger.protocol.evidence import EquivocationProof
 
 _IGNORED_ADMISSIONS = (
@@ -91,6 +92,15 @@ class PendingHeaders:
                 del self._headers[key]
             elif not pending.missing_stripes:
                 self._unjudged[key] = pending
+
+    def reconsider_appointed(self, appointments: Sequence[Appointment]) -> None:
+        """Like `reconsider_headers`, for the only headers that `appointments` make admissible."""
+        for round_ in self._state.open_rounds:
+            for item in appointments:
+                slot = Slot(round_.round_number, round_.base_digest, item.host_index)
+                pending = self._headers.get(key := (slot, item.substitute_index))
+                if pending and not pending.missing_stripes:
+                    self._unjudged[key] = pending
 
     def forget_accepted(self, signed_headers: tuple[SignedHeader, ...]) -> None:
         for signed_header in signed_headers:

@@ -132,9 +132,11 @@ class Planner:
                 self._substitutes.record_headers(signed_headers)
                 # Their executors are now idle, and can substitute.
                 self._needs_scheduling |= bool(self._substitutes.list_incomplete_rounds())
+            case entries.AppointSubstitutes(_, appointments):
+                self._headers.reconsider_appointed(appointments)
+                self._needs_scheduling = True
             case (
                 entries.OpenRound()
-                | entries.AppointSubstitutes()
                 | entries.ApplyOrder()
                 # A convicted key's headers must be gone before its pardon.
                 | entries.RecordVerdict()
