@@ -165,9 +165,17 @@ class Report:
             if commit.round_number < open_round
         )
         opened, next_opened = (self._get_time(ledger.open_indexes[open_round + i]) for i in (0, 1))
+        seal_indexes = {
+            commit.seal_index
+            for commit in ledger.commits.values()
+            if commit.round_number < open_round and commit.seal_index > rollback.log_index
+        }
         return {
             "rollback_rounds": len(rollback.abandoned),
             "rollback_seconds": recommitted - convicted,
+            "rollback_phases": self._timeline.measure_rollback(
+                seal_indexes, convicted, recommitted
+            ),
             "conviction_seconds_into_round": convicted - opened,
             "next_round_late_seconds": next_opened - opened - self._manifest.policy.round_ms / 1000,
         }

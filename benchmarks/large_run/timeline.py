@@ -1,7 +1,7 @@
 """Where a round's time goes: when machines finish each phase, and what they do until then."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -44,6 +44,7 @@ class Timeline:
         self._records = records
         self._servers = read_usage(logs_path, "servers")
         self._host_machines = read_usage(logs_path, "hosts")
+        self._result_times = read_result_times(logs_path)
         self._cycles = list(_list_cycles(logs_path, records, host_count, get_time))
 
     def build_fields(self) -> dict[str, object]:
@@ -55,6 +56,23 @@ class Timeline:
             "phases": {name: self._measure_phase(name) for name in phases},
             "usage": self._measure_intervals(),
             "requests": self._measure_requests(),
+        }
+
+    def measure_rollback(
+        self, seal_indexes: Container[int], convicted: float, recommitted: float
+    ) -> dict[str, object]:
+        """Return when each aggregator had each new result, and what each server did meanwhile."""
+        intervals = [(convicted, recommitted)]
+        return {
+            "result_seconds": {
+                name: [item.time - convicted for item in items if item.seal_index in seal_indexes]
+                for name, items in self._result_times.items()
+            },
+            "servers": {
+                machine: compute_rates(samples, intervals)
+                | compute_rates(samples, intervals, _get_node_seconds)
+                for machine, samples in self._servers.items()
+            },
         }
 
     def _select_cycles(self, phase: str) -> list[Cycle]:
