@@ -13,7 +13,8 @@ from roundledger.protocol.errors import DecodingError
 from roundledger.training import sum_coding
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.registry import build_recipe
-from roundledger.training.sum_coding import decode_sum, encode_sum, hash_encoded_sum, is_compact
+from roundledger.training.sum_coding import decode_sum, encode_sum, is_compact
+from roundledger.training.sum_stream import StreamedSum
 
 COUNT = 50_000
 
@@ -53,7 +54,7 @@ def test_a_sum_is_restored_exactly(totals, max_bytes_per_total):
     data = encode_sum(stripe_sum)
     assert len(data) <= max_bytes_per_total * len(totals)
     assert decode_sum(recipe, 0, data, 0).compute_digest() == stripe_sum.compute_digest()
-    assert hash_encoded_sum(recipe, 0, data, 0) == stripe_sum.compute_digest()
+    assert StreamedSum(recipe, 0, data, 0).compute_digest() == stripe_sum.compute_digest()
 
 
 def test_the_bytes_never_change():

@@ -148,13 +148,18 @@ def _view_optimizer_rows(optimizer: ByteArray, parameter_count: int) -> Int16Arr
     return optimizer[_OPTIMIZER_HEADER.size :].view("<i2").reshape(-1, parameter_count)
 
 
+def count_int32_updates(recipe: Recipe) -> int:
+    """Return how many valid updates can be summed without overflowing an int32 total."""
+    max_value = min(recipe.norm_cap * math.isqrt(CHUNK_PARAMETERS), 2 * MAX_MAGNITUDE)
+    return np.iinfo(np.int32).max // max_value
+
+
 class StripeSum:
     """The exact sum of validated update payloads. One thread at a time may use it."""
 
     def __init__(self, recipe: Recipe, stripe_index: int, *, is_zeroed: bool = True) -> None:
         self._codec = create_codec(recipe.update_codec)
-        max_value = min(recipe.norm_cap * math.isqrt(CHUNK_PARAMETERS), 2 * MAX_MAGNITUDE)
-        self._max_int32_count = np.iinfo(np.int32).max // max_value
+        self._max_int32_count = count_int32_updates(recipe)
         parameter_count = len(recipe.get_stripe_range(stripe_index))
         self.totals: Accumulator = allocate_array(parameter_count, np.int32)
         if is_zeroed:

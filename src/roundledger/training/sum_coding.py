@@ -8,18 +8,16 @@ layout.
 """
 
 import struct
-from collections import deque
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.recipe import Recipe
-from roundledger.training.aggregation import TOTAL_WIDTHS, StripeSum, hash_totals
+from roundledger.training.aggregation import TOTAL_WIDTHS, StripeSum
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.intrinsics import (
     MASK_BITS,
@@ -53,6 +51,16 @@ _Words = NDArray[np.uint32]
 _States = NDArray[np.uint64]
 
 
+class CodedBlock(NamedTuple):
+    """Views of a compact sum. The escape is in neither `values` nor `frequencies`."""
+
+    values: Int32Array
+    frequencies: NDArray[np.uint16]
+    states: _States
+    words: _Words
+    escapes: Int32Array
+
+
 def encode_sum(stripe_sum: StripeSum) -> Buffer:
     """Return the compact form, or `to_buffer` if that is smaller. Their sizes tell them apart."""
     totals = stripe_sum.totals
@@ -73,21 +81,11 @@ def decode_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: in
         return StripeSum.from_buffer(recipe, stripe_index, data, update_count)
     stripe_sum = StripeSum(recipe, stripe_index, is_zeroed=False)
     totals = stripe_sum.totals.astype(np.int32, copy=False)
-    blocks = (totals[start : start + BLOCK_TOTALS] for start in range(0, len(totals), BLOCK_TOTALS))
-    deque(_decode_blocks(data, blocks), maxlen=0)
+    for index, coded in enumerate(parse_blocks(data, len(totals))):
+        decode_block(coded, totals[index * BLOCK_TOTALS :][:BLOCK_TOTALS])
     stripe_sum.update_count = update_count
     stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
     return stripe_sum
-
-
-def hash_encoded_sum(recipe: Recipe, stripe_index: int, data: Buffer, update_count: int) -> Digest:
-    """Return the digest of `decode_sum`'s result. This takes the memory of one block."""
-    count = len(recipe.get_stripe_range(stripe_index))
-    if not is_compact(data, count):
-        return hash_totals(update_count, [np.frombuffer(data, f"<i{len(data) // count}")])
-    buffer = np.empty(min(count, BLOCK_TOTALS), np.int32)
-    blocks = (buffer[: count - start] for start in range(0, count, BLOCK_TOTALS))
-    return hash_totals(update_count, _decode_blocks(data, blocks))
 
 
 def _encode_totals(totals: Int32Array) -> bytes:
@@ -97,8 +95,8 @@ def _encode_totals(totals: Int32Array) -> bytes:
     return b"".join(parts)
 
 
-def _decode_blocks(data: Buffer, blocks: Iterable[Int32Array]) -> Iterator[Int32Array]:
-    """Fill and yield each of `blocks`."""
+def parse_blocks(data: Buffer, parameter_count: int) -> list[CodedBlock]:
+    """Split a compact sum, or raise `DecodingError`."""
     view, offset = memoryview(data), len(MAGIC)
     if view[:offset] != MAGIC:
         raise DecodingError(f"a sum of {len(view)} bytes has an unknown encoding")
@@ -110,25 +108,34 @@ def _decode_blocks(data: Buffer, blocks: Iterable[Int32Array]) -> Iterator[Int32
             raise DecodingError(f"a compact sum ends after {len(view)} bytes")
         return np.frombuffer(view[start:offset], type_name)
 
-    for block_index, block in enumerate(blocks):
+    blocks = []
+    for block_index in range(-(-parameter_count // BLOCK_TOTALS)):
         value_count, word_count, escape_count = map(int, read_array("<u4", 3))
-        values = np.append(read_array("<i4", value_count), _ESCAPE_VALUE)
-        frequencies = read_array("<u2", value_count).astype(np.int64)
-        states = read_array("<u8", _LANE_COUNT).astype(np.uint64)
-        # The kernel may read one group of elements beyond those that it consumes.
-        words = np.pad(read_array("<u4", word_count), (0, _LANE_COUNT))
-        escapes = np.pad(read_array("<i4", escape_count), (0, _LANE_COUNT))
-        if not (frequencies.all() and frequencies.sum() < _SLOT_COUNT):
+        values, frequencies = read_array("<i4", value_count), read_array("<u2", value_count)
+        states, words = read_array("<u8", _LANE_COUNT), read_array("<u4", word_count)
+        escapes = read_array("<i4", escape_count)
+        if not (frequencies.all() and frequencies.sum(dtype=np.int64) < _SLOT_COUNT):
             raise DecodingError(f"block {block_index} of a compact sum has no valid table")
-        frequencies = np.append(frequencies, _SLOT_COUNT - frequencies.sum())
-        symbols = np.repeat(np.arange(value_count + 1, dtype=np.uint16), frequencies)
-        table = values.astype(np.uint64) << np.uint64(32) | _pack_table(frequencies)
-        _decode_symbols(words, states, symbols, table, escapes, padded := _pad_block(block))
-        if padded is not block:
-            block[:] = padded[: len(block)]
-        yield block
+        blocks.append(CodedBlock(values, frequencies, states, words, escapes))
     if offset + 1 < len(view):
         raise DecodingError(f"a compact sum of {len(view)} bytes continues after its last block")
+    return blocks
+
+
+def decode_block(coded: CodedBlock, block: Int32Array) -> Int32Array:
+    """Fill and return `block`."""
+    frequencies = coded.frequencies.astype(np.int64)
+    frequencies = np.append(frequencies, _SLOT_COUNT - frequencies.sum())
+    values = np.append(coded.values, _ESCAPE_VALUE).astype(np.uint64)
+    table = values << np.uint64(32) | _pack_table(frequencies)
+    # The kernel may read one group of elements beyond those that it consumes.
+    words = np.concatenate([coded.words, np.zeros(_LANE_COUNT, np.uint32)])
+    escapes = np.concatenate([coded.escapes, np.zeros(_LANE_COUNT, np.int32)])
+    states, padded = coded.states.astype(np.uint64), _pad_block(block)
+    _decode_symbols(words, states, table, escapes, padded)
+    if padded is not block:
+        block[:] = padded[: len(block)]
+    return block
 
 
 def _pad_block(block: Int32Array) -> Int32Array:
@@ -238,15 +245,14 @@ def _encode_symbols(
 
 @jit
 def _decode_symbols(
-    words: _Words,
-    initial_states: _States,
-    symbols: NDArray[np.uint16],
-    table: _States,
-    escapes: Int32Array,
-    block: Int32Array,
+    words: _Words, initial_states: _States, table: _States, escapes: Int32Array, block: Int32Array
 ) -> None:
-    """No input makes this read or write outside its arrays."""
+    """No input makes this leave its arrays, if the frequencies of `table` sum to `_SLOT_COUNT`."""
     prefer_wide_vectors()
+    symbols = np.empty(_SLOT_COUNT, np.uint16)
+    for symbol in range(len(table)):
+        first_slot = np.int64(table[symbol]) >> _PRECISION_BITS & (_SLOT_COUNT - 1)
+        symbols[first_slot:][: (np.int64(table[symbol]) & (_SLOT_COUNT - 1)) + 1] = symbol
     states, entries = initial_states.copy(), np.empty(_LANE_COUNT, np.uint64)
     are_empty, word_index, escape_index = np.empty(_LANE_COUNT, np.int32), 0, 0
     slot_mask, precision = np.uint64(_SLOT_COUNT - 1), np.uint64(_PRECISION_BITS)

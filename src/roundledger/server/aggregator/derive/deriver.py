@@ -6,7 +6,7 @@ advanced in place, unless something refers to it, so no frame here keeps a paren
 See journal/step-in-place.md.
 """
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import Round
@@ -31,6 +31,7 @@ from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StateDraft, StripeSum
 from roundledger.training.memory import free_spare_blocks
+from roundledger.training.sum_stream import StreamedSum
 
 # How long a read waits for this member to compute a round that a majority has committed.
 DERIVATION_WAIT_MS = 500
@@ -269,18 +270,18 @@ class Deriver:
     ) -> None:
         number, start_ms = round_.round_number, get_monotonic_ms()
         is_resummed = self._stripe.holds_one_state and number in self._states.sums.seal_indexes
-        async with self._sums.reserve_memory(number) as may_keep_sum:
-            stripe_sum = await self._sums.finish_sum(round_)
+        streamed = await self._sums.stream_sum(round_)
+        reservation = nullcontext(False) if streamed else self._sums.reserve_memory(number)
+        async with reservation as may_keep_sum:
+            stripe_sum = streamed or await self._sums.finish_sum(round_)
             if stripe_sum is None or self._ledger.is_abandoned(SnapshotKey(number, seal_index)):
                 return
             step = await self.stepper.take_step(number, await self._take_newest(parent), stripe_sum)
             self._early_deltas = [(number, step.delta_digest)]
             self._store.changes.notify()
             held = await self.stepper.hash_step(step, seal_index)
-            if is_resummed:
-                await self._sums.store_early(round_, held.commit, stripe_sum)
         self._sums.keep_parity(held.commit)
-        if may_keep_sum:
+        if may_keep_sum and isinstance(stripe_sum, StripeSum):
             self._sums.latest = held.commit, stripe_sum
             if self._stripe.holds_one_state and not is_resummed:
                 free_spare_blocks()  # Every stripe of the process has its sum now.
@@ -326,26 +327,26 @@ class Deriver:
         is_next = newest is not None and newest.round_number + 1 == head_round
         if self._stripe.holds_one_state and self._may_skip_hashes and not is_next:
             self._may_skip_hashes = False  # After any failure, each round is verified by itself.
-            async with self._sums.reserve_memory(None):
-                with suppress(DamagedRecordError):
-                    self._may_skip_hashes = await self._replay_unhashed(newest)
+            with suppress(DamagedRecordError):
+                self._may_skip_hashes = await self._replay_unhashed(newest)
             self._store.changes.notify()
         elif newest is None:
-            async with self._sums.reserve_memory(None):
-                await self._load_snapshot()
+            await self._load_snapshot()
         elif not await self._replay_round(newest):
             self.is_rebuilding = True
             await self._transfer.wait_for_repair(newest.round_number + 1)
 
     async def _load_snapshot(self) -> None:
         """The initial state takes the memory of a sum while it is built."""
-        await self._states.discard_states()
-        self._states.add_newest(await self._states.load_nearest(self._ledger.state.head_round))
+        states = self._states
+        async with self._sums.reserve_memory(None):
+            await states.discard_states()
+            states.add_newest(await states.load_nearest(self._ledger.state.head_round))
 
     async def _replay_unhashed(self, newest: StripeCommit | None) -> bool:
         """Replay up to `MAX_UNHASHED_ROUNDS`, hash the state once, and return whether it is right.
 
-        Nothing can read the state meanwhile, and each delta is compared with its commit.
+        Nothing can read the state meanwhile, and each delta has the digest of its commit.
         """
         store, ledger = self._store, self._ledger
         if newest:
@@ -357,13 +358,14 @@ class Deriver:
             return True
         for _ in range(min(MAX_UNHASHED_ROUNDS, ledger.state.head_round - commit.round_number)):
             next_commit = await store.load_commit(commit.round_number + 1)
-            if (stripe_sum := await self._sum_committed_round(next_commit)) is None:
-                break
-            draft, commit = draft or await self._take_newest(commit), next_commit
-            step = await self.stepper.take_step(commit.round_number, draft, stripe_sum)
-            if step.delta_digest != commit.result.delta:
-                return False
-            del step, stripe_sum  # Their memory serves the next sum.
+            streamed = await self._states.sums.stream_committed_sum(next_commit)
+            async with nullcontext() if streamed else self._sums.reserve_memory(None):
+                if (stripe_sum := streamed or await self._sum_committed_round(next_commit)) is None:
+                    break
+                draft, commit = draft or await self._take_newest(commit), next_commit
+                if not await self._replay_step(draft, commit, stripe_sum):
+                    return False
+                del stripe_sum, streamed  # Their memory serves the next sum.
             await self._store_committed_delta(commit)
             if await self._transfer.is_preferable(commit.round_number):
                 break
@@ -374,6 +376,20 @@ class Deriver:
             return False
         self._add_newest(held)
         return True
+
+    async def _replay_step(
+        self, draft: StateDraft, commit: StripeCommit, stripe_sum: StripeSum | StreamedSum
+    ) -> bool:
+        """Return False at a wrong delta. A stored one leaves only the moments to compute."""
+        number, delta = commit.round_number, None
+        if isinstance(stripe_sum, StreamedSum) and not self._stripe.recipe.optimizer.error_feedback:
+            with suppress(DamagedRecordError):
+                delta = await self._store.load_delta(number, commit.result.delta)
+            if delta is not None:
+                await self.stepper.replay_delta(draft, stripe_sum, delta)
+                return True
+        step = await self.stepper.take_step(number, draft, stripe_sum)
+        return step.delta_digest == commit.result.delta
 
     async def _replay_round(self, parent: StripeCommit) -> bool:
         """Return False if the round after `parent` awaits repair."""

@@ -3,8 +3,10 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from functools import partial
+
+import numpy as np
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.lifecycle import is_fully_audited
@@ -24,8 +26,8 @@ from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import StripeSum
+from roundledger.training.sum_stream import StreamedSum
 
 # For this share of a round, a large stripe's sum waits for the memory of the previous one.
 MAX_MEMORY_WAIT_ROUND_FRACTION = 1 / 3
@@ -52,13 +54,16 @@ class RoundSums:
         self.latest: tuple[StripeCommit, StripeSum] | None = None
         # That of the latest result of `finish_sum`.
         self._parity: RunningParity | None = None
+        # Its seal index and its update digests.
+        self._finished_seal: tuple[int | None, Sequence[Digest]] = None, ()
 
     async def add_arrivals(self, round_: Round) -> None:
         ledger = self._store.ledger
         if self._store.stripe.holds_one_state:
             max_wait_ms = MAX_MEMORY_WAIT_ROUND_FRACTION * ledger.state.policy.round_ms
             is_early = get_monotonic_ms() < ledger.round_closed_ms + max_wait_ms
-            if (self.latest and is_early) or self._has_other_sum(round_.round_number):
+            is_needed = self.latest and is_early and not ledger.is_abandoned(self.latest[0])
+            if is_needed or self._has_other_sum(round_.round_number):
                 return
             self.latest = None
         await (await self._obtain_running_sum(round_)).add_arrivals()
@@ -94,10 +99,29 @@ class RoundSums:
             await self.add_arrivals(round_)
             return None
         digests = round_.list_update_digests()
+        self._finished_seal = round_.seal_index, digests
         running = await self._obtain_running_sum(round_)
         stripe_sum, self._parity = await running.correct(digests), running.parity
         del self._running_sums[round_.round_number]
         return stripe_sum
+
+    async def stream_sum(self, round_: Round) -> StreamedSum | None:
+        """Like `finish_sum`, for a large stripe's round that has only lost a few updates.
+
+        The result is no stripe-sized array, so it needs no `reserve_memory`.
+        """
+        stripe, number, files = self._store.stripe, round_.round_number, self._states.sums
+        latest = self.latest if self.latest and self.latest[0].round_number == number else None
+        has_source = latest or number in files.seal_indexes
+        if not (stripe.holds_one_state and has_source) or number in self._running_sums:
+            return None
+        digests, self._parity = round_.list_update_digests(), None
+        # A conviction soon after a commit finds that round's sum only in memory.
+        if latest and latest[0].seal_index == self._finished_seal[0]:
+            self.latest, data = None, latest[1].totals.view(np.uint8).data
+            streamed = StreamedSum(stripe.recipe, stripe.index, data, latest[1].update_count)
+            return await files.subtract_struck(number, streamed, self._finished_seal[1], digests)
+        return await files.stream_sum(number, digests)
 
     def keep_parity(self, commit: StripeCommit) -> None:
         """`commit` is this member's result for the sum that `finish_sum` has just returned."""
@@ -134,6 +158,8 @@ class RoundSums:
                 return stored.stripe_sum
             running, stored = self._create_running_sum(round_, stored), None
             return await running.correct(await store.list_update_digests(commit))
+        if round_ is None and (corrected := await self._states.sums.load_corrected_sum(commit)):
+            return corrected
         if store.catalog.is_incomplete(number) and (backup := await store.backups.find_sum(commit)):
             return backup
         if index := await store.find_sum_index(commit):
@@ -168,18 +194,6 @@ class RoundSums:
         if self.latest and not self._awaits_screens(self.latest[0].round_number):
             self.latest = None
         return next(iter(commits), None)
-
-    async def store_early(self, round_: Round, commit: StripeCommit, stripe_sum: StripeSum) -> None:
-        """Store a new sum of the oldest round, whose commit can make it final at once.
-
-        Its backup would otherwise add all updates again, in further memory, during the rollback.
-        """
-        store = self._store
-        is_oldest = commit.round_number == store.ledger.state.final_round + 1
-        if store.archive and is_oldest and round_.seal_index == commit.seal_index:
-            round_sum = RoundSum(commit, Counter(round_.list_update_digests()), stripe_sum)
-            with suppress(StorageError):
-                await self._states.sums.write_sum(round_sum)
 
     def _awaits_screens(self, round_number: int) -> bool:
         """Only the screens of a sampled round read its sum."""

@@ -200,6 +200,9 @@ async def back_up_stored_sum(
 ) -> None:
     """Use the sum that was kept for rollbacks. Without it, the updates are added again later."""
     try:
+        # A round that was summed again can be final before its new sum is stored.
+        await pacer.wait_for_distribution()
+        await sums.replace_abandoned_sum(await store.load_commit(round_number))
         # The archiver holds that lock during its requests, and screens need the bulk steps.
         async with store.history.lock_round(round_number), pacer.schedule_bulk_step():
             commit = (await store.history.read_index(round_number)).commit

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
@@ -11,7 +11,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.server.aggregator.store.catalog import RoundTask
-from roundledger.server.aggregator.store.records import decode_stored
+from roundledger.server.aggregator.store.records import decode_stored, parse_record
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -20,6 +20,7 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.sum_coding import decode_sum, encode_sum
+from roundledger.training.sum_stream import StreamedSum
 
 ResultT = TypeVar("ResultT")
 
@@ -96,6 +97,67 @@ class SumStore:
             return RoundSum(label.commit, digests, stripe_sum)
 
         return await self._read_intact(round_number, read_sum)
+
+    async def stream_committed_sum(self, commit: StripeCommit) -> StreamedSum | None:
+        """Like `stream_sum`, for a committed round, final or not."""
+        if (stored := await self._open_sum(commit.round_number)) is None:
+            return None
+        label, streamed = stored
+        if label.commit == commit:
+            return streamed
+        digests = await self._store.list_update_digests(commit)
+        return await self.subtract_struck(
+            commit.round_number, streamed, label.update_digests, digests
+        )
+
+    async def stream_sum(self, round_number: int, digests: Sequence[Digest]) -> StreamedSum | None:
+        """Like `load_sum`, if the stored sum is that of `digests` plus a few struck updates."""
+        if (stored := await self._open_sum(round_number)) is None:
+            return None
+        label, streamed = stored
+        return await self.subtract_struck(round_number, streamed, label.update_digests, digests)
+
+    async def _open_sum(self, round_number: int) -> tuple[_SumLabel, StreamedSum] | None:
+        stripe = self._store.stripe
+
+        async def read_sum(name: str) -> tuple[_SumLabel, StreamedSum]:
+            label, data = await self._read_records(name)
+            arguments = stripe.recipe, stripe.index, data, label.commit.update_count
+            return label, await asyncio.to_thread(StreamedSum, *arguments)
+
+        return await self._read_intact(round_number, read_sum)
+
+    async def subtract_struck(
+        self,
+        round_number: int,
+        streamed: StreamedSum,
+        summed_digests: Sequence[Digest],
+        kept_digests: Sequence[Digest],
+    ) -> StreamedSum | None:
+        """Return None unless removing one batch of stored updates leaves `kept_digests`."""
+        store, removed = self._store, Counter(summed_digests) - Counter(kept_digests)
+        is_subset = len(summed_digests) - removed.total() == len(kept_digests)
+        if is_subset and removed.total() <= store.stripe.sum_batch_count:
+            with suppress(DamagedRecordError):
+                records = [await store.read_struck(round_number, i) for i in removed.elements()]
+                streamed.subtract_payloads([parse_record(record)[1] for record in records])
+                return streamed
+        return None
+
+    async def load_corrected_sum(self, commit: StripeCommit) -> StripeSum | None:
+        """Return the result of `stream_committed_sum` as an array."""
+        streamed = await self.stream_committed_sum(commit)
+        return await self._store.stripe.allocate(streamed.to_sum) if streamed else None
+
+    async def replace_abandoned_sum(self, commit: StripeCommit) -> None:
+        """Store the sum of `commit`, if that of an abandoned commit of its round gives it."""
+        async with self._write_lock:  # A write that is in progress has deleted the earlier file.
+            if self.holds(commit):
+                return
+        if stripe_sum := await self.load_corrected_sum(commit):
+            digests = Counter(await self._store.list_update_digests(commit))
+            with suppress(StorageError):
+                await self.write_sum(RoundSum(commit, digests, stripe_sum))
 
     async def check_sum(self, round_number: int) -> None:
         """Delete a sum whose checksum fails. The updates or the backup replace a wrong one."""

@@ -26,7 +26,8 @@ from roundledger.server.aggregator.store.records import (
 from roundledger.server.aggregator.store.sum_builder import SumBuilder
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.training.aggregation import StripeSum
-from roundledger.training.sum_coding import decode_sum, hash_encoded_sum
+from roundledger.training.sum_coding import decode_sum
+from roundledger.training.sum_stream import StreamedSum
 
 # Checking this many bytes takes half a millisecond. The switch to a thread would cost as much, and
 # the bytes would leave the core's cache. See journal/aggregator-cpu-time.md.
@@ -96,7 +97,8 @@ async def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> Stri
 async def check_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> None:
     """Like `verify_sum`, without the memory of a sum."""
     arguments = stripe.recipe, stripe.index, data, commit.update_count
-    _require_aggregate(commit, await asyncio.to_thread(hash_encoded_sum, *arguments))
+    digest = await asyncio.to_thread(lambda: StreamedSum(*arguments).compute_digest())
+    _require_aggregate(commit, digest)
 
 
 def _require_aggregate(commit: StripeCommit, digest: Digest) -> None:
