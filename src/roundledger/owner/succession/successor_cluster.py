@@ -16,7 +16,12 @@ from roundledger.owner.ordering.signing import Owner
 from roundledger.owner.requests import STATUS_TIMEOUT_MS
 from roundledger.owner.servers.credentials import read_certified_host
 from roundledger.owner.servers.referees import apply_membership
-from roundledger.owner.setup.placement import LOOPBACK_HOST, normalize_host, plan_placement
+from roundledger.owner.setup.placement import (
+    LOOPBACK_HOST,
+    count_group_members,
+    normalize_host,
+    plan_placement,
+)
 from roundledger.owner.setup.settings import ClusterSettings, RunSettings
 from roundledger.protocol.api.health import MATCH_HOST, HostQuery, HostRequest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -148,10 +153,11 @@ def _copy_archive_secret(
 def _apply_groups(cluster: ClusterSettings, manifest: Manifest) -> ClusterSettings:
     """Keep unset counts where possible, so that they follow an edit of the draft."""
     groups = manifest.stripe_groups
+    counts = count_group_members(groups)
     with suppress(ConfigurationError):
-        if plan_placement(cluster, len(groups)).stripe_groups == groups:
+        if count_group_members(plan_placement(cluster, len(groups)).stripe_groups) == counts:
             return cluster
-    return replace(cluster, aggregator_count=1 + max(map(max, groups)), copy_count=len(groups[0]))
+    return replace(cluster, aggregator_count=counts[0], copy_count=counts[1])
 
 
 def _apply_aggregator_count(
