@@ -178,3 +178,15 @@ def test_rounds_are_recomputed_only_if_that_delays_the_run_less_than_the_checks(
     presumed = select_presumed_work(state, unchecked, check_rounds * round_ms, lane_count=1)
     tainted_rounds = filter(None, (item.influenced_round for item in presumed))
     assert min(tainted_rounds, default=None) == expected_round
+
+
+def test_second_case_of_a_suspected_key_precedes_the_challenge_of_a_convicted_one():
+    script = create_script(8, auditors=range(8))
+    for challenger_index, host_index in (0, 1), (2, 3):
+        script.apply(
+            script.build_challenge(challenger_index, script.get_header(4, host_index), "x")
+        )
+    script.convict_participant(0)
+    hinted = [build_case(script, script.get_header(3, 2))]
+    hosts = list_hosts(list_cases(script.state, hinted=hinted))
+    assert hosts.index(3) < hosts.index(2) < hosts.index(1)

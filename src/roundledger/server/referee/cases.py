@@ -121,8 +121,8 @@ def list_cases(
     holding = [*map(build_case, (*checks, *list_last_audits(state))), *_list_expiring_cases(state)]
     urgent_groups = (
         disputed[_Urgency.UNDECIDED],
-        disputed[_Urgency.HOLDS_ROUNDS],
         hinted,
+        disputed[_Urgency.HOLDS_ROUNDS],
         sorted(holding, key=lambda case: case.slot.round_number),
     )
     replayable = (
