@@ -12,7 +12,7 @@ from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.signatures import Signed, Statement
 
 
-class Slot(Record, frozen=True):
+class Slot(Record, frozen=True, gc=False):
     """The inputs that, with the manifest, determine a contribution. Rounds count from 1."""
 
     round_number: PositiveRoundField
@@ -20,7 +20,7 @@ class Slot(Record, frozen=True):
     host_index: ParticipantField
 
 
-class Header(Statement, frozen=True):
+class Header(Statement, frozen=True, gc=False):
     """An executor's claim about the result of a slot."""
 
     DOMAIN = "header"

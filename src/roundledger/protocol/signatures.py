@@ -44,7 +44,7 @@ class NamedStatement(Statement, frozen=True, array_like=False, omit_defaults=Tru
 StatementT = TypeVar("StatementT", bound=Statement)
 
 
-class Signed(Record, Generic[StatementT], frozen=True):
+class Signed(Record, Generic[StatementT], frozen=True, gc=False):
     """A statement and a signature that the receiver has yet to pass to `verify_signature`."""
 
     body: StatementT
