@@ -26,6 +26,8 @@ RETRY_INTERVAL_MS = 25
 # A quorum write is slow if it takes longer than both of these.
 MIN_SLOW_WRITE_MS = 250
 SLOW_WRITE_ROUND_FRACTION = 1 / 200
+# A seal waits for the end of slow writes, which no event announces.
+SLOW_WRITE_CHECK_MS = 50
 # Headers wait for others for at most this share of the time to the deadline.
 BATCHING_REMAINING_FRACTION = 1 / 32
 DISK_CHECKS_PER_ROUTINE_DELAY = 3
@@ -54,10 +56,12 @@ class Reporter:
         self._reported_status: object = None
         self._next_report_ms = 0
         self._next_recomputation_ms = 0
+        self._has_reported_slow_writes = asyncio.Event()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_disk())
+            tasks.create_task(self._watch_slow_writes())
             await self._changes.run_reconciler(
                 self._send_report, RETRY_INTERVAL_MS, max(1, self._interval_ms // 2)
             )
@@ -69,6 +73,14 @@ class Reporter:
             had_space = self._space.can_open_round()
             await self._space.measure_disk()
             if had_space != self._space.can_open_round():
+                self._changes.notify()
+
+    async def _watch_slow_writes(self) -> NoReturn:
+        while True:
+            await self._has_reported_slow_writes.wait()
+            await asyncio.sleep(SLOW_WRITE_CHECK_MS / 1000)
+            if not self._has_slow_writes(get_monotonic_ms()):
+                self._has_reported_slow_writes.clear()
                 self._changes.notify()
 
     def _has_slow_writes(self, now_ms: int) -> bool:
@@ -102,7 +114,8 @@ class Reporter:
             for stripe in stripes
         ]
         now_ms = get_monotonic_ms()
-        has_slow_writes = self._has_slow_writes(now_ms)
+        if has_slow_writes := self._has_slow_writes(now_ms):
+            self._has_reported_slow_writes.set()
         status = report_key, self._space.can_open_round(), has_slow_writes, holdings
         if not unreported and status == self._reported_status and now_ms < self._next_report_ms:
             return

@@ -131,9 +131,15 @@ class UploadAdmission:
     def is_delaying_uploads(self) -> bool:
         """Return whether a host waits for its first turn, or may still be using a late one."""
         is_waiting = bool(self._ranks) and not self._ranks[0].is_repeated
-        now_ms = get_monotonic_ms()
-        is_backlogged = now_ms < self._delayed_times_ms[0] + DELAYED_UPLOAD_MEMORY_MS
-        return is_waiting or is_backlogged or now_ms < self._delay_end_ms
+        return is_waiting or self._is_backlogged() or get_monotonic_ms() < self._delay_end_ms
+
+    def _is_backlogged(self) -> bool:
+        """The queue has ended once its last update is written, and no other has followed."""
+        now_ms, times_ms = get_monotonic_ms(), self._delayed_times_ms
+        if now_ms >= times_ms[0] + DELAYED_UPLOAD_MEMORY_MS:
+            return False
+        oldest_ms, _ = next(iter(self._writes.values()), (now_ms, 0))
+        return oldest_ms < times_ms[-1] + MIN_QUEUE_DELAY_MS
 
     def record_queue_delay(self, delay_ms: int) -> None:
         """Note how long a new update waited for this process."""
