@@ -8,7 +8,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api import stripes
+from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.replies import InvalidRequestError, RoundClosedError, UnavailableError
 from roundledger.protocol.rpc import caller_address, is_request_abandoned
@@ -176,6 +178,38 @@ async def test_queue_in_a_gateway_delays_the_seal_only_if_it_holds_many_new_upda
     cluster.network.observe_call = lambda *call: reports.append(call[3])
     await asyncio.gather(*map(cluster.forward_upload, uploads))
     assert any(getattr(item, "has_slow_writes", False) for item in reports) == is_slow
+
+
+@run_simulated
+async def test_end_of_a_queue_is_reported_soon_after_its_last_write():
+    cluster = await GatewayCluster(host_count=256).start()
+    uploads = [cluster.build_uploads(index)[0] for index in range(256)]
+    # That of a large fleet.
+    cluster.nodes[0]._reporter._interval_ms = 800
+    cluster.loopback.delay_ms, reports = (100, 100), []
+    cluster.network.observe_call = lambda *call: (
+        call[0] == NAME
+        and isinstance(call[3], AggregatorReport)
+        and reports.append((get_monotonic_ms(), call[3]))
+    )
+    await asyncio.gather(*map(cluster.forward_upload, uploads))
+    await asyncio.sleep(1)
+    written_ms = max(time_ms for time_ms, item in reports if item.stripes[0].durable_headers)
+    flags = [(time_ms, item.has_slow_writes) for time_ms, item in reports if time_ms >= written_ms]
+    end_ms = min(time_ms for time_ms, is_slow in flags if not is_slow)
+    assert written_ms < end_ms <= written_ms + 200
+
+
+@run_simulated
+async def test_payload_for_a_closed_round_is_refused_without_a_check():
+    cluster = await GatewayCluster().start()
+    *uploads, late = (cluster.build_uploads(index)[0] for index in range(4))
+    await asyncio.gather(*map(cluster.forward_upload, uploads))
+    cluster.replica.seal_round()
+    await wait_until(lambda: not cluster.nodes[0].state.open_round)
+    with patch.object(payload_checks, "verify_update") as verify, pytest.raises(RoundClosedError):
+        await cluster.send_upload(0, late)
+    assert not verify.called
 
 
 @run_simulated

@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 from typing import NoReturn
 
+from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.authentication import hash_signature_check
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -96,7 +97,10 @@ class UploadHandler:
                     signer_index = upload.header.body.executor_index
                     check_digest = hash_signature_check(ledger.state, upload.header, signer_index)
                     await ledger.require_current(upload.min_log_index)
-                    if upload.payload or not upload.omits_payload:
+                    # Late uploads must not delay those of the next round.
+                    admission = judge_header(ledger.state, upload.header.body)
+                    has_payload = upload.payload or not upload.omits_payload
+                    if has_payload and admission is not Admission.ROUND_CLOSED:
                         verify = partial(self._verify_payload, upload)
                         update = await run_update_check(self._stripe, verify)
                 case Step.STORE:
