@@ -17,7 +17,8 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from importlib import import_module
 from pathlib import Path
 
 import uvloop
@@ -35,8 +36,11 @@ from tests.support.seaweedfs import start_seaweedfs
 
 SERVER_COUNT = 3
 CORES_VARIABLE = "RESUM_SLICE_CORES"
+WAIT_VARIABLE = "RESUM_SLICE_WAIT_ROUNDS"
+# A replacement's longest wait for a commit, as in rounds of 90 s.
+MAX_WAIT_SECONDS = 22.5
 DEFAULT_OPTIONS = [
-    *("--parameters", "150000000", "--stripes", "2", "--hosts", "250", "--round-seconds", "20"),
+    *("--parameters", "150000000", "--stripes", "2", "--hosts", "50", "--round-seconds", "8"),
     *("--mixed-fleet", "--equivocation-round", "6", "--rounds", "2", "--retention-rounds", "2"),
 ]
 
@@ -70,6 +74,9 @@ def run_node():
 
     ThreadPoolExecutor.submit = submit_timed
     sizes.MIN_UPDATES_PER_SUM_RATIO = 0  # A slice with few hosts stores its sums too.
+    with suppress(ImportError):  # Earlier commits lack it.
+        throttle = import_module("roundledger.server.aggregator.rollback_throttle")
+        throttle.MAX_COMMIT_WAIT_ROUND_FRACTION = float(os.environ[WAIT_VARIABLE])
     node.main()
 
 
@@ -92,7 +99,9 @@ async def run_slice(path, options, own_options):
         print_entry(observer, outcome)
         observers[:] = [observer]
         if observer.state.epoch:
-            times.setdefault("convicted", time.time())
+            if not times:
+                times["convicted"] = time.time()
+                print(f"rollback_rounds {len(observer.state.rollbacks[0].abandoned)}")
             if observer.state.head_round >= options.equivocation_round - 1:
                 times.setdefault("committed", time.time())
 
@@ -145,6 +154,7 @@ def main():
     parser = argparse.ArgumentParser(allow_abbrev=False)
     parser.add_argument("--slow", action="store_true", help="halve the core of aggregator-1")
     parser.add_argument("--replace-round", type=int, help="wipe aggregator-0 when it opens")
+    parser.add_argument("--no-throttle", action="store_true", help="never delay its downloads")
     parser.add_argument("--jobs", type=int, default=0, help="list this many thread jobs")
     parser.add_argument("--linger-seconds", type=float, default=2)
     own_options, arguments = parser.parse_known_args()
@@ -160,6 +170,8 @@ def main():
             (path / "archive.toml").write_text("".join(lines))
             sys.argv[1:] = [*DEFAULT_OPTIONS, "--archives", str(path / "archive.toml"), *arguments]
             options = real_size.parse_options()
+            wait_seconds = 0 if own_options.no_throttle else MAX_WAIT_SECONDS
+            os.environ[WAIT_VARIABLE] = str(wait_seconds / options.round_seconds)
             run_path = options.directory or path / "run"
             result = uvloop.run(run_slice(run_path, options, own_options))
         print_report(run_path / "logs", *result, own_options.jobs)
