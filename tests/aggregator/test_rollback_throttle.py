@@ -17,10 +17,10 @@ ROUND_MS = 90_000
 HOST_COUNT = 12
 
 
-async def start_rollback_without_member():
+async def start_rollback_without_member(group=(0, 1, 2)):
     """Return a cluster whose three rounds are sealed again, and whose first disk is empty."""
     policy = replace(SELECTIVE, round_ms=ROUND_MS, window_ms=4 * ROUND_MS)
-    cluster = await Cluster(HOST_COUNT, policy=policy, cache_bytes=1).start()
+    cluster = await Cluster(HOST_COUNT, 64, (group,), policy=policy, cache_bytes=1).start()
     cluster.block_referee()
     await run_derived_rounds(cluster, 3)
     cluster.crash_node(0)
@@ -70,3 +70,13 @@ async def test_a_replacement_that_the_majority_needs_waits_a_quarter_round_at_mo
     while cluster.state.sealed_rounds:
         await cluster.close_round()
     assert get_monotonic_ms() - start_ms < 5_000 + (0 if is_suspected else ROUND_MS / 4)
+
+
+@run_simulated
+async def test_a_replacement_in_a_group_of_two_does_not_wait():
+    cluster = await start_rollback_without_member(group=(0, 1))
+    await start_replacement(cluster)
+    start_ms = get_monotonic_ms()
+    while cluster.state.sealed_rounds:
+        await cluster.close_round()
+    assert get_monotonic_ms() - start_ms < 5_000

@@ -116,8 +116,11 @@ class PeerGroup:
     def is_suspected(self, name: str) -> bool:
         return self._health.is_suspected(name, get_monotonic_ms())
 
-    def _is_peer_silent(self) -> bool:
-        return self.is_member and any(map(self.is_suspected, self.member_names))
+    def _is_needed_for_majority(self) -> bool:
+        others = set(self.member_names) - {self.own_name}
+        return (
+            self.is_member and sum(not self.is_suspected(name) for name in others) < self.majority
+        )
 
     def sort_by_health(self, names: list[str]) -> list[str]:
         return self._health.sort_nodes(names, get_monotonic_ms())
@@ -132,7 +135,7 @@ class PeerGroup:
     ) -> ReplyT:
         """Call one member, allowing it `work_ms` beyond the usual timeout."""
         if self._throttle:
-            await self._throttle.delay_request(request, self._is_peer_silent)
+            await self._throttle.delay_request(request, self._is_needed_for_majority)
         # No round waits for a node that is no member.
         token = call_priority.set(call_priority.get() if self.is_member else Priority.BULK)
         try:

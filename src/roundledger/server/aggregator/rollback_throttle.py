@@ -28,8 +28,8 @@ class RollbackThrottle:
         # The bytes that this member has requested while the rounds of `_epoch` were summed again.
         self._epoch = self._requested_bytes = 0
 
-    async def delay_request(self, request: object, is_peer_silent: Callable[[], bool]) -> None:
-        """Nothing is delayed while a peer is silent, because the group then needs this member."""
+    async def delay_request(self, request: object, is_needed: Callable[[], bool]) -> None:
+        """`is_needed` returns True if the peers that answer are no majority without this member."""
         byte_count, ledger = self._estimate_reply_bytes(request), self._ledger
         if not (byte_count and self._is_resumming()):
             return
@@ -39,7 +39,7 @@ class RollbackThrottle:
         if self._requested_bytes <= UNDELAYED_WEIGHTS_FRACTION * self._stripe.weights_bytes:
             return
         max_wait_ms = MAX_COMMIT_WAIT_ROUND_FRACTION * ledger.state.policy.round_ms
-        while self._is_resumming() and not is_peer_silent():
+        while self._is_resumming() and not is_needed():
             if get_monotonic_ms() >= ledger.round_closed_ms + max_wait_ms:
                 return
             await asyncio.sleep(PAUSE_POLL_INTERVAL_MS / 1000)
